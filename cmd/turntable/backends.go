@@ -115,7 +115,7 @@ func (b *backendFlags) connect(ctx context.Context, config store.Config) (*backe
 		return nil, err
 	}
 	stores := packs.New(packs.Config{
-		URLs: b.packStores, Main: bucket, Catalog: client, Log: slog.New(slog.DiscardHandler),
+		URLs: b.packStores, Main: bucket, Catalog: client, Key: trust.SettingsKey(), Log: slog.New(slog.DiscardHandler),
 		Open: func(url string) (*store.S3, error) {
 			other := config
 			other.URL = url

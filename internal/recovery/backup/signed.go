@@ -3,9 +3,11 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/recovery/packs"
 	"github.com/turntable-db/turntable/internal/recovery/settingslog"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -63,11 +65,13 @@ func (s *sources) addOverwritten(ctx context.Context, objects store.Store, clust
 }
 
 // followPackMoves brings the list of pack stores in all up to date.
-func (s *sources) followPackMoves(ctx context.Context, objects store.Store, all *catalog.Contents, _ Options) error {
+// An unsigned list counts only if it has no new address, or if the operator has said where the stores are.
+func (s *sources) followPackMoves(ctx context.Context, objects store.Store, all *catalog.Contents, o Options) error {
 	if s.cut != nil {
 		return nil
 	}
 	list, note := all.Settings[table.PackStoresSetting], ""
+	trusted := list
 	for move, err := range objects.List(ctx, table.PackMovesPrefix, table.PackMovesPrefix+s.newest().position().String()) {
 		if note = move.Key; err == nil {
 			list, err = objects.Get(ctx, note, 0, -1)
@@ -75,8 +79,18 @@ func (s *sources) followPackMoves(ctx context.Context, objects store.Store, all 
 		if err != nil {
 			return err
 		}
+		if settingslog.HasSignedName(s.keys, all.Cluster, note, list) {
+			trusted = list
+		}
 		moved, _ := table.ParsePosition(strings.TrimPrefix(note, table.PackMovesPrefix))
 		all.Epoch = max(all.Epoch, moved.Epoch)
+	}
+	// A list that is damaged has no addresses, and Options.PackStores refuses it.
+	last, _ := packs.ParseList(string(list))
+	known, _ := packs.ParseList(string(trusted))
+	if len(last) > 0 && !slices.Equal(last.URLs(), known.URLs()) && !o.NamesPackStores {
+		return fmt.Errorf("nothing has been changed: the secret has not signed %s, which puts the pack stores at %q. An earlier release may have stored it, or nodes with another secret. "+
+			"If those are yours, give them as --pack-stores. If the cluster has none, delete that object", note, strings.Join(last.URLs(), ","))
 	}
 	all.Settings[table.PackStoresSetting] = list
 	return nil

@@ -286,8 +286,7 @@ func (s *Stores) move(ctx context.Context, c *catalog.Client, from store.Store, 
 	if !moved {
 		return cmp.Or(err, errors.New("a node has used the catalog meanwhile: stop them all, and run this again"))
 	}
-	note := table.PackMovesPrefix + table.Position{Epoch: v.Epoch + staleEpochs + table.OpenEpochs}.String()
-	if err := s.config.Main.Put(store.WithPurpose(ctx, store.Freeing), note, setting); err != nil {
+	if err := s.putNote(ctx, v.Cluster, table.Position{Epoch: v.Epoch + staleEpochs + table.OpenEpochs}, setting); err != nil {
 		return fmt.Errorf("the packs have moved, but a restore will not know that, so take a new backup: %w", err)
 	}
 	return from.Delete(ctx, slices.Collect(maps.Keys(keys)))

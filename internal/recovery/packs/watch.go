@@ -15,6 +15,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/recovery/rollback"
+	"github.com/turntable-db/turntable/internal/recovery/settingslog"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -47,6 +48,8 @@ type Config struct {
 	Open    func(url string) (*store.S3, error)
 	Main    store.Store
 	Catalog Catalog
+	// Key signs the notes from which a restore takes the stores' addresses.
+	Key settingslog.Key
 	// Settings, if set, lets nodes have different addresses for Main.
 	Settings Settings
 	// Needed returns the packs that the tables' tails refer to, each with their files in it. Without it nothing is mended.
@@ -322,7 +325,7 @@ func (s *Stores) NoteLists(ctx context.Context) {
 	}
 }
 
-// noteList does nothing if the last note tells a restore the same. Without a note there are none.
+// noteList does nothing if the last note tells a restore the same, and is signed. Without a note there are none.
 func (s *Stores) noteList(ctx context.Context, v *view) error {
 	var last string
 	for o, err := range s.config.Main.List(ctx, table.PackMovesPrefix, "") {
@@ -336,10 +339,15 @@ func (s *Stores) noteList(ctx context.Context, v *view) error {
 	if last != "" {
 		setting, unread = s.config.Main.Get(ctx, last, 0, -1)
 	}
-	if l, err := ParseList(string(setting)); unread == nil && err == nil && l.sameForRestore(v.list) {
+	counts := len(setting) == 0 || settingslog.HasSignedName([]settingslog.Key{s.config.Key}, v.Cluster, last, setting)
+	if l, err := ParseList(string(setting)); unread == nil && err == nil && l.sameForRestore(v.list) && counts {
 		return nil
 	}
-	return s.config.Main.Put(store.WithPurpose(ctx, store.Freeing), table.PackMovesPrefix+v.Position.String(), v.list.Setting())
+	return s.putNote(ctx, v.Cluster, v.Position, v.list.Setting())
+}
+
+func (s *Stores) putNote(ctx context.Context, cluster string, at table.Position, setting []byte) error {
+	return s.config.Main.Put(store.WithPurpose(ctx, store.Freeing), s.config.Key.SignedName(cluster, table.PackMovesPrefix+at.String(), setting), setting)
 }
 
 // catchUp counts the stores as whole again once the packs that they may lack are needed no more.
