@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 )
 
 // A request may be held up for any time before it is committed: in a proxy, in the socket of a
@@ -43,12 +44,16 @@ type Start struct {
 	Revision int64
 }
 
+// AnyGeneration is the Start.Generation of a write whose door checks the columns by itself.
+const AnyGeneration = math.MaxUint64
+
 // TooLongBefore reports whether the request has been under way for too long in epoch now.
 func (s Start) TooLongBefore(now Epoch) bool { return s.Epoch != 0 && now > s.Epoch+RequestEpochs }
 
 // Allows reports whether the request was meant for a table as it is.
 func (s Start) Allows(t *Snapshot) bool {
-	return s.Table == 0 || s.Table == t.ID && s.Generation == t.Root.Generation
+	fits := s.Generation == t.Root.Generation || s.Generation == AnyGeneration
+	return s.Table == 0 || s.Table == t.ID && fits
 }
 
 type startKey struct{}

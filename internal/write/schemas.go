@@ -99,7 +99,7 @@ func (c *Schemas) Prepare(ctx context.Context, name string, parse func(table.Roo
 // refused is Prepare's answer if the catalog has failed with err, or has shown another table than the request was meant for.
 func refused(start table.Start, name string, found *table.Snapshot, err error) (Write, error) {
 	if err == nil || start.Table != 0 && errors.Is(err, table.ErrNotFound) {
-		return Write{Table: found.ID, TableName: name, Generation: found.Root.Generation, Began: start.Epoch}, ErrOtherGeneration
+		return Write{Table: found.ID, TableName: name, Began: start.Epoch}, ErrOtherGeneration
 	}
 	return Write{}, err
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -23,6 +24,8 @@ type GivenUp struct {
 	// Trimmed, if it is set, selects versions whose rows or rejects are lost, and whose records are too. A run has only hashes,
 	// from which its spans can't be made again. So their names stay as well.
 	Trimmed func(version uint64) bool
+	// Settlements has those that are undone, each with how many rows are back, by version.
+	Settlements map[uint64]int64
 }
 
 // Archived yields m's records of the versions first to last, but for those that are trimmed.
@@ -39,20 +42,23 @@ func (a *Archive) Archived(ctx context.Context, m *Manifest, first, last uint64)
 
 // Forget replaces those of m's segments that have the names of some writes. newKey names a new segment.
 func (a *Archive) Forget(ctx context.Context, m *Manifest, lost GivenUp, newKey func(Series) string) error {
-	if len(lost.Writes)+len(lost.Partly) == 0 && lost.Trimmed == nil {
+	if len(lost.Writes)+len(lost.Partly)+len(lost.Settlements) == 0 && lost.Trimmed == nil {
 		return nil
 	}
 	m.Unchunk()
 	f := &forgetting{Archive: a, lost: lost, before: m.Clone(), after: m, newKey: newKey, producer: "lost-" + rand.Text()}
 	versions := slices.AppendSeq(slices.Collect(maps.Keys(lost.Writes)), maps.Keys(lost.Partly))
 	slices.Sort(versions)
+	recountFrom := slices.Min(slices.AppendSeq([]uint64{math.MaxUint64}, maps.Keys(lost.Settlements)))
 	for i, p := range f.before.Segments[History] {
-		if at, _ := slices.BinarySearch(versions, p.First); at < len(versions) && versions[at] <= p.Last {
+		at, _ := slices.BinarySearch(versions, p.First)
+		if hasNames := at < len(versions) && versions[at] <= p.Last; hasNames || p.Last >= recountFrom {
 			if err := f.rewriteHistory(ctx, &m.Segments[History][i]); err != nil {
 				return err
 			}
 		}
 	}
+	m.Head.Rows += f.back
 	for _, s := range []Series{Keys, Producers} {
 		if err := f.rewriteRuns(ctx, s); err != nil {
 			return err
@@ -68,6 +74,7 @@ type forgetting struct {
 	newKey        func(Series) string
 	producer      string // of the new names
 	renamed       []renaming
+	back          int64 // the rows of the settlements that have been undone so far
 }
 
 // renaming has the same name twice if only the digest has changed.
@@ -96,6 +103,10 @@ func (f *forgetting) rewriteHistory(ctx context.Context, p *Segment) error {
 				f.renamed = append(f.renamed, renaming{r.Version, kept.Name, kept.Name, kept.Digest})
 			}
 		}
+		if count, ok := f.lost.Settlements[r.Version]; ok {
+			r.Change.Removal, f.back = &table.Removal{Seen: r.Change.Removal.Seen}, f.back+count
+		}
+		r.TableRows += f.back
 		encodeRecord(&w.raw, &r)
 		w.added(1)
 	}

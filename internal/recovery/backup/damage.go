@@ -127,6 +127,9 @@ func (r *roller) findDamage(ctx context.Context, t *rolled, from *state) error {
 		}
 		of.Files = files
 	}
+	if err := r.nameErasedLosers(ctx, t); err != nil {
+		return err
+	}
 	// This is garbage collection's list, so a kind of object that nothing above has dealt with is not passed over in silence.
 	rebuildable := t.manifest.Rebuildable()
 	for _, object := range missing(t.manifest, t.stock) {
@@ -169,8 +172,11 @@ func (r *roller) findLostHistory(ctx context.Context, t *rolled) error {
 		t.lose("%s said which keys had been removed. An older row that comes late now brings such a key back", strings.Join(graves, ", "))
 	}
 	if t.relisted { // The numbers of rows in the history are no longer true.
-		if err := r.recallDeletes(ctx, t); err != nil {
-			return err
+		if t.Root.Schema.IsKeyed() {
+			t.lose("a key that one of those deletes had taken may be back with an older row")
+			if err := r.recallDeletes(ctx, t); err != nil {
+				return err
+			}
 		}
 		m.Unchunk()
 		m.Trimmed, m.Segments[archive.History] = m.Through, nil

@@ -26,13 +26,10 @@ func (r *roller) adoptGraves(ctx context.Context, t *rolled) error {
 	return nil
 }
 
-// recallDeletes is for a keyed table whose superseded rows are back, before its history is given up.
+// recallDeletes is for a keyed table whose superseded rows are back. It needs the history.
 // The table is settled anew, and the rows that users have deleted must then still supersede the older ones of their keys.
 func (r *roller) recallDeletes(ctx context.Context, t *rolled) error {
-	if !t.Root.Schema.IsKeyed() {
-		return nil
-	}
-	t.lose("a key that one of those deletes had taken may be back with an older row")
+	t.deletes = nil
 	for record, err := range r.history(ctx, t, t.manifest.Removed.Erased) {
 		if err != nil {
 			return err

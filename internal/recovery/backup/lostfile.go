@@ -40,6 +40,9 @@ func (r *roller) accountFor(ctx context.Context, t *rolled, lost *table.DataFile
 		return 0, err
 	}
 	removed, erased, err := r.goneFrom(ctx, t, lost, content)
+	if err == nil && content == table.OfRows {
+		removed, err = r.withoutSettled(ctx, t, lost, removed)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -220,9 +223,13 @@ func (r *roller) goneFrom(ctx context.Context, t *rolled, lost *table.DataFile, 
 
 // removedInTail passes over a removal whose ids are lost, since its rows are back.
 func (r *roller) removedInTail(ctx context.Context, t *rolled, content table.Content) (table.RowSet, error) {
+	return r.removedBy(ctx, t.id, t.Of(content).Tail)
+}
+
+func (r *roller) removedBy(ctx context.Context, id table.ID, records []table.Record) (table.RowSet, error) {
 	var all []archive.Removal
-	for tail := t.Of(content).Tail; len(tail) > 0; tail = tail[1:] {
-		one, err := r.scanner.Removals(ctx, t.id, tail[:1])
+	for ; len(records) > 0; records = records[1:] {
+		one, err := r.scanner.Removals(ctx, id, records[:1])
 		if err != nil && !archive.IsDamage(err) {
 			return table.RowSet{}, err
 		}

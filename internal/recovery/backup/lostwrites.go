@@ -78,7 +78,7 @@ func (r *roller) settleLostWrites(ctx context.Context, t *rolled) error {
 	return nil
 }
 
-// excuseSuperseded is for a table with newest_by, which removes the rows that have lost to newer ones. Those would
+// excuseSuperseded is for a table with newest_by, whose rows may have lost to newer ones and been erased. Those would
 // only lose again. So a write's removed rows count only if something other than a settlement has removed rows since.
 func (r *roller) excuseSuperseded(ctx context.Context, t *rolled, lists ...[]lostWrite) error {
 	if _, newestBy := t.Root.Schema.KeyNames(); newestBy == "" {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,7 @@ const (
 func isResendable(r *http.Request) bool { return slices.Contains(r.Header[resendableHeader], "true") }
 
 // errOtherColumns is a table.ErrInvalid, so that it is believed only after a look at the catalog and for the write's name.
-var errOtherColumns = table.Invalidf("the write was acknowledged when the columns that it fills were not as they are now")
+var errOtherColumns = table.Invalidf("the request was acknowledged when the columns that it uses were not as they are now")
 
 // acknowledged is what a write that is sent again says of its earlier landing. A part that is not known is 0.
 type acknowledged struct {
@@ -154,8 +155,8 @@ func (h *handler) noteLanding(in *incoming) {
 		in.reading = 0
 	}
 	meant := table.StartOf(in.meant)
-	if meant.Table == 0 {
-		meant.Table, meant.Generation = in.prepared.Table, in.prepared.Generation
+	if meant.Table == 0 || meant.Generation == table.AnyGeneration {
+		meant.Table, meant.Generation = cmp.Or(meant.Table, in.prepared.Table), in.prepared.Generation
 	}
 	in.receipt.resend = h.resendOf(scan.Generation{Table: meant.Table, Number: meant.Generation}, in.reading, in.receipt.Version)
 }

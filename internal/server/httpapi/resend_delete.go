@@ -28,21 +28,20 @@ func (h *handler) readyDelete(r *http.Request, q *remove.Request) (resend func(v
 	if err != nil && !errors.Is(err, table.ErrNotFound) {
 		return nil, err
 	}
-	var reading uint64 // stays 0 if the conditions could pick other rows after a restore
-	if present := scan.GenerationOf(&snap); present.Table == meant.Table && !mayNameVersions(q) {
-		now := rows.ReadingOfWhere(snap.Root.Schema, q.Where)
-		switch {
-		case before == nil && present == meant:
-			reading = now
-		case before != nil && before.reading == now && h.recordsFirstLandings():
-			reading, meant, q.Generation, q.First = now, present, present.String(), before.FirstLanding
-		}
-	}
-	if before != nil && reading == 0 && scan.GenerationOf(&snap) == meant {
+	present, reading := scan.GenerationOf(&snap), rows.ReadingOfWhere(snap.Root.Schema, q.Where)
+	switch {
+	case before == nil && (present != meant || mayNameVersions(q)), present.Table != meant.Table:
+		reading = 0 // It could pick other rows after a restore, or else it can only be found to have landed.
+	case before == nil:
+	case before.reading == 0 || mayNameVersions(q) || !h.recordsFirstLandings():
 		return nil, errDeleteNotRepeatable
+	case before.reading != reading:
+		return nil, errOtherColumns
+	default:
+		meant, q.Generation, q.First = present, present.String(), before.FirstLanding
 	}
 	return func(version uint64) string { return string(h.resendOf(meant, reading, version)) }, nil
 }
 
-var errDeleteNotRepeatable = table.Invalidf("this delete can't be sent again with its receipt: its conditions are not the same, " +
-	"or name what a restore changes, or the cluster's upgrade is not finished. Look which rows are to go, and send it as a new one")
+var errDeleteNotRepeatable = table.Invalidf("this delete can't be sent again with its receipt, because its conditions name what a restore changes, " +
+	"or the cluster's upgrade is not finished. Look which rows are to go, and send it as a new one")

@@ -2,6 +2,7 @@
 """Promises 1 and 2. After a promotion, writes to a keyed table without newest_by are sent again with their receipts. At the same moment as each,
 a new write of its key goes through another node. The new rows must stay."""
 import concurrent.futures
+import time
 
 from _copies import keyed
 from _durability_parts import add_part
@@ -23,9 +24,10 @@ def case() -> None:
     fail_over(c, copy)
     with concurrent.futures.ThreadPoolExecutor() as pool:
         for n, resend in enumerate(receipts):
-            again = pool.submit(send_older, n, {"Turntable-Generation": resend})
-            c.append("t", [{"id": n, "state": "newer"}], node=1).ok()
-            again.result()
+            new = pool.submit(c.append, "t", [{"id": n, "state": "newer"}], node=1)
+            time.sleep(n / 20_000)  # Each key tries another head start.
+            send_older(n, {"Turntable-Generation": resend})
+            new.result().ok()
     stale = [row["id"] for row in c.rows("t") if row["state"] == "older"]
     expect(not stale, f"the older row has replaced the newer for {len(stale)} of 100 keys")
 

@@ -93,6 +93,9 @@ def case() -> None:
     lose_the_region(c)
 
     since = fail_over(c, copy)["resend_from"]
+    for wrong in "depot.eq.york", "_turntable_version.gt.0":  # Neither has the columns of that receipt.
+        with contextlib.suppress(turntable.Refused):
+            expect(not db.delete("scans", [wrong], generation=printed["resend"]), f"a delete by {wrong} lands with another's receipt")
     for repeat, earlier in changes:
         for writer in writers:
             with contextlib.suppress(turntable.Refused):
