@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"slices"
 	"strings"
 	"sync"
@@ -56,17 +55,16 @@ func (r *recordType) fingerprint() uint64 {
 	return 2 * r.names().checksum
 }
 
-// appendBinding asks given, which says whether the record has a value for a field, only if the schema has two names of one column.
-func (r *recordType) appendBinding(dst []byte, columns table.Schema, intake table.Intake, given func(name string) bool) []byte {
+// reused returns the columns' earlier names that the schema has for other fields.
+func (r *recordType) reused(columns table.Schema, intake table.Intake) []string {
+	return intake.Reused(columns, func(name string) bool { return r.names().number(name) != 0 })
+}
+
+// appendBinding takes what reused returns.
+func (r *recordType) appendBinding(dst []byte, columns table.Schema, intake table.Intake, reused []string) []byte {
 	names, earlier := r.names(), map[table.FieldID]uint64{}
 	for _, e := range intake.Renamed {
-		number := names.number(e.Name)
-		if number == 0 {
-			continue
-		}
-		c := columns.Field(e.Field)
-		hasPresentName := c >= 0 && names.number(columns[c].Name) != 0
-		if contested := hasPresentName || earlier[e.Field] != 0; !contested || given(e.Name) {
+		if number := names.number(e.Name); number != 0 && !slices.Contains(reused, e.Name) {
 			earlier[e.Field] = number
 		}
 	}
@@ -94,48 +92,28 @@ func (r *recordType) appendBinding(dst []byte, columns table.Schema, intake tabl
 
 // binder makes the bindings of one batch's records.
 type binder struct {
-	shared map[*recordType][]byte // those that are the same for all records of a type
-	frame  []byte
+	known map[*recordType]newBinding
+	frame []byte
 }
 
-// bind gives the next row its frame and its binding. It uses the tape.
-func (b *binder) bind(out *rows.Records, t *tape, r *recordType, record, body []byte) {
-	binding, isShared := b.shared[r]
-	if !isShared {
-		var given map[string]bool
+type newBinding struct {
+	stored []byte
+	reused []string
+}
+
+// bind gives the next row its frame and its binding, and has out go by that.
+func (b *binder) bind(out *rows.Records, r *recordType, record, body []byte) {
+	binding, isKnown := b.known[r]
+	if !isKnown {
 		columns, intake := out.Names()
-		binding = r.appendBinding(nil, columns, intake, func(name string) bool {
-			if given == nil {
-				given = t.givenFields(r, body)
-			}
-			return given[name]
-		})
-		if given == nil && len(b.shared) < MaxSchemas {
-			b.shared[r] = binding
+		binding.reused = r.reused(columns, intake)
+		if binding.stored = r.appendBinding(nil, columns, intake, binding.reused); len(b.known) < MaxSchemas {
+			b.known[r] = binding
 		}
 	}
-	b.frame = append(append(b.frame[:0], record[:len(record)-len(body)]...), binding...)
+	b.frame = append(append(b.frame[:0], record[:len(record)-len(body)]...), binding.stored...)
 	out.SetFrame(b.frame)
-}
-
-// givenFields returns those of a record that are not null. If it can't be read, it will be a reject.
-func (t *tape) givenFields(r *recordType, body []byte) map[string]bool {
-	given := map[string]bool{}
-	if r.decode == nil {
-		var fields map[string]*json.RawMessage
-		_ = json.Unmarshal(body, &fields)
-		for name, text := range fields {
-			given[name] = text != nil
-		}
-		return given
-	}
-	defer func(left int64) { t.batchLeft = left }(t.batchLeft) // The record counts once.
-	if t.reset(); r.decode(t, body) == nil {
-		for at := int32(1); at < t.values[0].end; at = t.values[at].end {
-			given[string(t.values[at].name)] = t.values[at].kind != null
-		}
-	}
-	return given
+	out.Disown(binding.reused)
 }
 
 // binding is a stored one, applied to a table's present columns.

@@ -50,7 +50,7 @@ func (v sentValue) isPlaceholder() bool {
 	return v.schema.isPlaceholder(v.json)
 }
 
-// asJSON returns the value as the rescue column keeps it. The result outlasts the tape.
+// asJSON returns the value as Connect's JSON would have it. The result outlasts the tape.
 func (v sentValue) asJSON() sentValue {
 	if v.tape != nil {
 		return sentValue{json: v.tape.appendJSON(nil, v.at), schema: v.tape.describe(v.at)}
@@ -114,6 +114,12 @@ type envelope struct {
 	schema        uint64 // a digest of its text, or of its id
 }
 
+func (v *envelope) hasField(name string) bool {
+	_, isBefore := v.before[name]
+	_, isAfter := v.after[name]
+	return isBefore || isAfter
+}
+
 // jsonEnvelope is one in JSON. Kafka Connect may wrap it into another, together with its schema.
 type jsonEnvelope struct {
 	Schema  json.RawMessage `json:"schema"`
@@ -161,7 +167,7 @@ func (e *Events) envelopeIn(t *tape, value []byte) (*envelope, error) {
 	} else if string(outer.Payload) == "null" {
 		return nil, nil
 	} else if err == nil {
-		schema, err = e.schemaOf(outer.Schema)
+		schema, err = e.valueSchemas.of(outer.Schema)
 		err = cmp.Or(err, json.Unmarshal(outer.Payload, &inner))
 	}
 	if err != nil {
@@ -174,35 +180,42 @@ func (e *Events) envelopeIn(t *tape, value []byte) (*envelope, error) {
 	return &envelope{inner.Op, schema.field("before").row(inner.Before), schema.field("after").row(inner.After), inner.Source, maphash.Bytes(seed, described)}, nil
 }
 
-func (e *Events) schemaOf(text json.RawMessage) (schema *connectSchema, err error) {
+// lastSchema spares the parsing of schemas, since nearly all records of a batch carry the same.
+type lastSchema struct {
+	text   json.RawMessage
+	schema *connectSchema
+}
+
+func (l *lastSchema) of(text json.RawMessage) (schema *connectSchema, err error) {
 	if text == nil {
 		return nil, nil
-	} else if bytes.Equal(text, e.schemaText) {
-		return e.schema, nil
+	} else if bytes.Equal(text, l.text) {
+		return l.schema, nil
 	}
 	if err = json.Unmarshal(text, &schema); err == nil {
-		e.schemaText, e.schema = text, schema
+		l.text, l.schema = text, schema
 	}
 	return schema, err
 }
 
 // rowOfKey returns the fields of a record's key.
-func (all Schemas) rowOfKey(t *tape, recordKey []byte) (sentRow, error) {
-	key, err := all.whole(t, recordKey)
+func (e *Events) rowOfKey(recordKey []byte) (sentRow, error) {
+	key, err := e.schemas.whole(&e.keyTape, recordKey)
 	if err != nil {
 		return nil, err
 	} else if row := key.fields(); row != nil {
 		return row, nil
 	}
 	var fields members
-	var wrapped struct {
-		Schema  *connectSchema `json:"schema"`
-		Payload members        `json:"payload"`
+	schema, err := key.schema, json.Unmarshal(key.json, &fields)
+	described, payload := fields["schema"], fields["payload"]
+	if isWrapped := payload != nil && (payload[0] == '{' || len(fields) == 2 && described != nil && described[0] != '"'); isWrapped {
+		fields = nil
+		schema, err = e.keySchemas.of(described)
+		err = cmp.Or(err, json.Unmarshal(payload, &fields))
 	}
-	if json.Unmarshal(key.json, &wrapped) == nil && wrapped.Payload != nil {
-		return wrapped.Schema.row(wrapped.Payload), nil
-	} else if json.Unmarshal(key.json, &fields) != nil {
+	if err != nil {
 		return nil, table.Invalidf(`a delete needs "before", or a key that is an object`)
 	}
-	return key.schema.row(fields), nil
+	return schema.row(fields), nil
 }

@@ -46,6 +46,7 @@ func (s *connectSchema) decode(sent json.RawMessage, to table.Type) (value, erro
 				return v, nil
 			}
 		}
+		asSent.text = s.legible(sent, 0)
 	case sent[0] == '{' && mayHaveScale:
 		var parts struct {
 			Scale *int

@@ -65,7 +65,7 @@ func (e *Events) mayLoseValues(sent *envelope) (atRisk bool) {
 		if isDefault := value.schema != nil && bytes.Equal(value.json, value.schema.Default); !isDefault && !slices.Contains(blanks, string(value.json)) {
 			return false
 		}
-		c := e.byName[name]
+		c := e.columnOf(name)
 		atRisk = atRisk || c != nil && (c.Type.Primitive == table.List || c.Type.Primitive == table.Binary)
 	}
 	return atRisk && sent.isFromPostgres()

@@ -39,7 +39,7 @@ func (t *tape) spell(dst []byte, at int32, to table.Type, unit table.Unit) (_ []
 	case v.isScalar():
 		return v.spell(dst, to, unit)
 	case to.Primitive == table.JSON:
-		return t.appendJSON(dst, at), nil
+		return t.appendLegible(dst, at), nil
 	case v.kind == object && !to.IsNested():
 		return (&connectSchema{is: v.is}).spell(dst, t.appendJSON(nil, at), to, unit) // It may be a decimal with its scale.
 	case (v.kind == list) != (to.Primitive == table.List):
@@ -81,7 +81,9 @@ func (v *value) spell(dst []byte, to table.Type, unit table.Unit) ([]byte, error
 	switch isCount := v.kind == integer && count.unit != 0; {
 	case v.kind == text && p == table.JSON && v.holdsJSON():
 		return append(dst, v.text...), nil
-	case v.kind == null, v.kind == rawJSON, p == table.JSON, v.kind == text && isWhole(p):
+	case p == table.JSON:
+		return v.appendLegible(dst), nil
+	case v.kind == null, v.kind == rawJSON, v.kind == text && isWhole(p):
 		return v.appendJSON(dst), nil
 	case isCount && p == table.String:
 		return v.spellCount(dst)

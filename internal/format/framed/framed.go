@@ -160,8 +160,8 @@ func (all Schemas) open(id uint32, body []byte) (*recordType, []byte, error) {
 	return nil, nil, errNoRegistry
 }
 
-// Columns returns those that the records' schemas call for, one schema's after another's. All are optional.
-func (all Schemas) Columns(records iter.Seq[[]byte]) (columns table.Schema) {
+// Columns returns those that the records' schemas call for, for each schema by itself. All are optional.
+func (all Schemas) Columns(records iter.Seq[[]byte]) (each []table.Schema) {
 	if all == nil {
 		return nil
 	}
@@ -169,11 +169,11 @@ func (all Schemas) Columns(records iter.Seq[[]byte]) (columns table.Schema) {
 	for record := range records {
 		if id, framed := ID(record); framed && len(seen) <= MaxSchemas {
 			if r, _, _ := all.open(id, record[frameSize:]); !seen[r] {
-				seen[r], columns = true, append(columns, r.columns()...)
+				seen[r], each = true, append(each, r.columns())
 			}
 		}
 	}
-	return columns
+	return each
 }
 
 // Read gives out a row or a reject for each record, whether it has a frame or not. It takes no tombstone of a keyed table.
@@ -183,10 +183,10 @@ func (all Schemas) Read(out *rows.Records, records iter.Seq[[]byte]) (rows.File,
 
 // ReadWithKeys is Read for a keyed table, whose rows the records' keys name in a spelling.
 func (all Schemas) ReadWithKeys(out *rows.Records, records iter.Seq[[]byte], keys Spelling) (rows.File, error) {
-	t, bindings := tape{batchLeft: maxBatchCost}, binder{shared: map[*recordType][]byte{}}
+	t, bindings := tape{batchLeft: maxBatchCost}, binder{known: map[*recordType]newBinding{}}
 	for record := range records {
 		var err error
-		if record != nil && out.IsKeyed() {
+		if out.Disown(nil); record != nil && out.IsKeyed() {
 			all.holdToKey(&t, out, keys)
 		}
 		if record == nil && out.IsKeyed() {
@@ -195,7 +195,7 @@ func (all Schemas) ReadWithKeys(out *rows.Records, records iter.Seq[[]byte], key
 			err = out.JSON(record)
 		} else if r, body, bad := all.open(id, record[frameSize:]); bad != nil {
 			err = out.Reject(record, bad)
-		} else if bindings.bind(out, &t, r, record, body); r.decode == nil {
+		} else if bindings.bind(out, r, record, body); r.decode == nil {
 			err = out.FramedJSON(record, frameSize)
 		} else if bad := t.row(out.Builder, r, body); bad != nil {
 			err = out.Reject(record, bad)

@@ -19,7 +19,7 @@ func spell(columns table.Schema) string {
 }
 
 func columnsFor(s *Schema, body []byte) string {
-	return spell(Schemas{1: s}.Columns(slices.Values([][]byte{inFrame(body)})))
+	return spell(slices.Concat(Schemas{1: s}.Columns(slices.Values([][]byte{inFrame(body)}))...))
 }
 
 // rootOf makes a column called "rest" the rescue column.

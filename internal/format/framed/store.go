@@ -23,6 +23,9 @@ func (t *tape) decodedRow(out *rows.Builder) error {
 		return table.Invalidf("expected a record with fields, but found %.48s", t.json(0))
 	}
 	for at, guess := int32(1), 0; at < t.values[0].end; at = t.values[at].end {
+		if t.values[at].kind == null && out.IsDisowned(t.values[at].name) { // A schema may keep an old field that it no longer fills.
+			continue
+		}
 		column, err := out.Find(t.values[at].name, guess)
 		if err == nil && column >= 0 {
 			guess, err = column+1, t.store(out, out.Slot(column), at)

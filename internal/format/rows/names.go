@@ -1,6 +1,7 @@
 package rows
 
 import (
+	"slices"
 	"unicode/utf8"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -20,6 +21,7 @@ const maxRescued = 64 << 20
 // names is the part of a Builder that applies a table.Intake.
 type names struct {
 	positions   map[string]int // made when a name first comes out of order
+	disowned    []string       // see Disown
 	otherNames  bool           // positions has the earlier names too, since one was not found
 	rescued     []byte         // the object of the row that is being built, without its closing brace
 	rescuedSize int            // of all rows
@@ -28,6 +30,14 @@ type names struct {
 
 // Names returns what Find goes by.
 func (b *Builder) Names() (table.Schema, table.Intake) { return b.named, b.options.intake }
+
+// Disown makes some of the columns' earlier names unknown, until it is called again. See [table.Intake.Reused].
+func (b *Builder) Disown(earlier []string) { b.disowned = earlier }
+
+// IsDisowned reports whether a name is among those.
+func (b *Builder) IsDisowned(name []byte) bool {
+	return len(b.disowned) > 0 && slices.Contains(b.disowned, string(name))
+}
 
 // Find returns the position of the column that a field's name means, Discarded, Rescued, or an error.
 // Most writers send columns in order, so guess is tried first.
@@ -46,7 +56,7 @@ func (b *Builder) Find(name []byte, guess int) (int, error) {
 		b.addOtherNames()
 		column, known = b.positions[string(name)]
 	}
-	if known {
+	if known && !b.IsDisowned(name) {
 		return column, nil
 	}
 	if fate, taken := b.unknown(); taken && utf8.Valid(name) {

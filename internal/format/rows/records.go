@@ -110,6 +110,9 @@ func (r *Records) FramedJSON(record []byte, frame int) error {
 // JSONOf takes the one object that stands for a record. Its reject keeps the record.
 func (r *Records) JSONOf(record, object []byte) error { return r.parser.rowIn(record, object) }
 
+// AddsRow says that the record which has begun makes one row more.
+func (r *Records) AddsRow() { r.extraLines++ }
+
 // Object makes a row of one object. It leaves a bad one to the caller.
 func (r *Records) Object(object []byte) error { return r.parser.object(object) }
 

@@ -126,10 +126,10 @@ func (p *parsing) fit() (write.Write, error) {
 	if route.Fencing {
 		return write.Write{}, p.noteMiskeyed(&route)
 	}
-	if route.Evolve && p.needs.Columns == nil {
-		if p.needs.Columns = p.schemas.Columns(p.list.values); route.Debezium {
-			p.needs.Columns = framed.EventColumns(p.needs.Columns)
-		}
+	if route.Evolve && route.Debezium {
+		p.needs.Schemas = p.schemas.EventColumns(p.list.values)
+	} else if route.Evolve {
+		p.needs.Schemas = p.schemas.Columns(p.list.values)
 	}
 	ctx := p.on(route.Table)
 	if table.IsManaged(route.Table) != table.IsManaged(p.client.Table) { // The batch's schemas were looked up for the other kind.

@@ -19,8 +19,8 @@ const RescueColumn = "_rescued"
 
 // Needs is what a batch asks of its table.
 type Needs struct {
-	// Columns are those of its registered schemas, one after another.
-	Columns table.Schema
+	// Schemas has the columns of each of its records' schemas.
+	Schemas []table.Schema
 	// Rescue says that a record has a field which the table has no place for.
 	Rescue bool
 }
@@ -51,7 +51,7 @@ func (s *Service) create(ctx context.Context, name string, needs *Needs) error {
 	} else if err != nil {
 		return err
 	}
-	for _, step := range stepsTo(table.NewRoot(name, filled), needs.Columns, table.MaxColumns) {
+	for _, step := range stepsTo(table.NewRoot(name, filled), needs.Schemas, table.MaxColumns) {
 		if step.Kind == table.AddColumn {
 			columns = append(columns, step.Column)
 		}
@@ -67,7 +67,7 @@ func (s *Service) create(ctx context.Context, name string, needs *Needs) error {
 
 // next returns the zero Change if there is none to make.
 func (n *Needs) next(root *table.Root) table.Change {
-	steps := stepsTo(*root, n.Columns, table.MaxEditSteps)
+	steps := stepsTo(*root, n.Schemas, table.MaxEditSteps)
 	// An added column by itself leaves the generation as it is, so it disturbs no write that is under way.
 	const fewColumns = 8
 	if len(steps) > fewColumns {
@@ -92,8 +92,8 @@ func (n *Needs) next(root *table.Root) table.Change {
 }
 
 // stepsTo returns up to most of the changes that give a table the wanted columns, as far as it can have them.
-// A column that was dropped stays dropped, and one that was renamed counts under its earlier name.
-func stepsTo(root table.Root, wanted table.Schema, most int) (steps []table.Change) {
+// A column that was dropped stays dropped, and one that was renamed counts under its earlier name, unless a schema has that beside a later one.
+func stepsTo(root table.Root, wanted []table.Schema, most int) (steps []table.Change) {
 	const dropped = -1
 	positions := make(map[string]int, len(root.Schema))
 	for _, name := range root.Intake.Dropped {
@@ -105,7 +105,12 @@ func stepsTo(root table.Root, wanted table.Schema, most int) (steps []table.Chan
 	for i, c := range root.Schema {
 		positions[c.Name] = i
 	}
-	for _, c := range wanted {
+	for _, schema := range wanted {
+		for _, name := range root.Intake.Reused(root.Schema, func(name string) bool { return schema.Index(name) >= 0 }) {
+			delete(positions, name)
+		}
+	}
+	for _, c := range slices.Concat(wanted...) {
 		step := table.Change{Kind: table.AddColumn, Column: c}
 		i, known := positions[c.Name]
 		if i == dropped {

@@ -2,6 +2,7 @@ package topics
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -13,6 +14,14 @@ func columnsOf(t *testing.T, text string) table.Schema {
 		t.Fatal(err)
 	}
 	return all.Fields()
+}
+
+// needsOf takes schemas with spaces between them.
+func needsOf(t *testing.T, schemas string) (needs Needs) {
+	for schema := range strings.FieldsSeq(schemas) {
+		needs.Schemas = append(needs.Schemas, columnsOf(t, schema))
+	}
+	return needs
 }
 
 func evolved(t *testing.T, root table.Root, needs Needs) table.Root {
@@ -31,11 +40,13 @@ func TestATableOnlyGainsAndWidensColumns(t *testing.T) {
 		{"a:list<struct<x:float,y:int>>", "a:list<struct<z:int,x:double>>", "a:list<struct<x:double,y:int,z:int>>"},
 		{"a:json,b:struct<x:int>", "a:struct<x:int>,b:list<int>", "a:json,b:struct<x:int>"},
 		{"a:int", "gone:int,was:long", "a:long"},
+		{"a:int", "was:int a:int", "a:int"},
+		{"a:int", "a:int,was:long", "a:int,was:long"},
 		{"a:int", "A:int,_deleted:boolean,b:int", "a:int,b:int"},
 	} {
 		root := table.NewRoot("t", columnsOf(t, test[0]))
 		root.Intake = table.Intake{Dropped: []string{"gone"}, Renamed: []table.EarlierName{{Name: "was", Field: 1}}}
-		root = evolved(t, root, Needs{Columns: columnsOf(t, test[1])})
+		root = evolved(t, root, needsOf(t, test[1]))
 		if got := table.StructOf(root.Schema...).String(); got != "struct<"+test[2]+">" {
 			t.Errorf("%s with %s gives %s", test[0], test[1], got)
 		}
@@ -43,9 +54,9 @@ func TestATableOnlyGainsAndWidensColumns(t *testing.T) {
 }
 
 func TestAFullTableStillGetsARescueColumn(t *testing.T) {
-	needs := Needs{Rescue: true}
+	needs := Needs{Rescue: true, Schemas: make([]table.Schema, 1)}
 	for i := range 2 * table.MaxColumns {
-		needs.Columns = append(needs.Columns, columnsOf(t, fmt.Sprint("c", i, ":int"))...)
+		needs.Schemas[0] = append(needs.Schemas[0], columnsOf(t, fmt.Sprint("c", i, ":int"))...)
 	}
 	root := evolved(t, table.NewRoot("t", columnsOf(t, RescueColumn+":int")), needs)
 	if len(root.Schema) != table.MaxColumns || root.RescueColumn() != RescueColumn+"2" {
