@@ -124,7 +124,9 @@ func (in Intake) mayHaveRescued(rescue, c Column) bool {
 
 const isNull, isNotNull = ".is.null", ".is_not.null"
 
-func deleteFirst(where []string) string { return "To remove them, first delete the rows " + asSQL(where) }
+func deleteFirst(where []string) string {
+	return "To remove them, first delete the rows " + asSQL(where)
+}
 
 func asSQL(where []string) string {
 	return "where " + strings.NewReplacer(isNull, " IS NULL", isNotNull, " IS NOT NULL").Replace(strings.Join(where, " and "))

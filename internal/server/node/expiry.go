@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -18,6 +20,9 @@ import (
 // loneEpochs is for how long a node that has had peers waits for their clocks, before it counts as a cluster of one. It is half an hour.
 const loneEpochs = 60
 
+// These are for table.ExpiryClock.
+var processName, processBegan = 1 + rand.Int64N(math.MaxInt64), time.Now()
+
 // expire applies a table's retention rule. No single clock may decide what is too old.
 func (n *Node) expire(ctx context.Context, tableName string, now time.Time) (bool, error) {
 	if table.IsManaged(tableName) { // A node may have died between changing the topic's settings and this rule.
@@ -30,15 +35,17 @@ func (n *Node) expire(ctx context.Context, tableName string, now time.Time) (boo
 	if err != nil {
 		return false, err
 	}
+	uptime := time.Since(processBegan)
 	if view := n.writes.Status().View; voters <= 1 && n.solitude.awaitsPeers(&view, n.me.Name, now, loneEpochs*n.maintainer.EpochLength) {
 		return false, maintain.ErrAlone
 	}
 	// This node's own clock is left out here, or one that is behind would make the next owner's look like a jump.
 	clusters := expiryTime(agreed, agreed, n.bucket.Clock(), voters)
-	if err := n.checkNoJump(ctx, tableName, epoch, clusters); err != nil {
+	ahead, err := n.checkNoJump(ctx, tableName, table.ExpiryClock{Epoch: epoch, Time: clusters.UnixMicro(), Process: processName, Uptime: uptime})
+	if err != nil {
 		return false, err
 	}
-	expired, err := n.remover.Expire(ctx, tableName, expiryTime(now, clusters, time.Time{}, voters))
+	expired, err := n.remover.Expire(ctx, tableName, expiryTime(now, clusters.Add(-ahead), time.Time{}, voters))
 	return expired, cmp.Or(err, checkNoTie(now, agreed, n.bucket.Clock(), voters))
 }
 
@@ -65,22 +72,23 @@ func (n *Node) expiring(ctx context.Context, tableName string, found *scan.Found
 	return expired, err
 }
 
-// checkNoJump fails while a table's expiry is held: see table.ExpiryClock. The clocks were read in an epoch, or after it.
-func (n *Node) checkNoJump(ctx context.Context, tableName string, epoch table.Epoch, now time.Time) error {
+// checkNoJump fails while a table's expiry is held: see table.ExpiryClock. Otherwise it returns how far ahead the clocks may be.
+// They were read in the reading's epoch, or after it.
+func (n *Node) checkNoJump(ctx context.Context, tableName string, reading table.ExpiryClock) (ahead time.Duration, _ error) {
 	snap, err := n.catalog.Read(ctx, tableName, catalog.NoTail)
 	if err != nil || snap.Root.Retention.IsZero() {
-		return err
+		return 0, err
 	}
 	key := table.ExpiryClockSetting(snap.ID)
 	stored, err := n.catalog.Setting(ctx, key)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	reading := table.ExpiryClock{Rules: snap.Root.Rules, Epoch: epoch, Time: now.UnixMicro()}
+	reading.Rules = snap.Root.Rules
 	trusted, ok := table.ParseExpiryClock(stored, &snap.Root)
 	if !ok {
 		if trusted, err = n.clockOfRule(ctx, snap.ID, reading); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	length := n.maintainer.EpochLength
@@ -88,18 +96,18 @@ func (n *Node) checkNoJump(ctx context.Context, tableName string, epoch table.Ep
 	least := n.catalog.Calendar().Guessed(length).Lasted(trusted.Epoch, snap.Epoch, length)
 	epochs := int64(least/length) + 1
 	most := time.Duration(epochs) * n.maintainer.LongestEpoch(length)
-	next := trusted.Then(reading, least, most)
+	next, ahead := trusted.Then(reading, least, most, snap.Root.Retention.Keep)
 	if !ok || next != trusted {
 		if swapped, err := n.catalog.SwapSetting(ctx, key, stored, next.Setting()); !swapped {
-			return cmp.Or(err, table.ErrSuperseded)
+			return 0, cmp.Or(err, table.ErrSuperseded)
 		}
 	}
 	if next.Held {
-		return fmt.Errorf("no rows of %s expire, because the clocks have jumped or the cluster was stopped. They said %s, and about %v of running later they say %s. "+
+		return 0, fmt.Errorf("no rows of %s expire, because the clocks have jumped or the cluster was stopped. They said %s, and about %v of running later they say %s. "+
 			"If that is the right time, set the rule again with `turntable retain`",
-			tableName, time.UnixMicro(next.Time).UTC().Format(time.RFC3339), least, now.UTC().Format(time.RFC3339))
+			tableName, time.UnixMicro(next.Time).UTC().Format(time.RFC3339), least, time.UnixMicro(reading.Time).UTC().Format(time.RFC3339))
 	}
-	return nil
+	return ahead, nil
 }
 
 // clockOfRule returns the reading by which to judge the first look under a rule. That is the one in the rule's own
@@ -124,7 +132,7 @@ func readingAtRule(ctx context.Context, a *archive.Archive, snap *table.Snapshot
 			}
 			isRule := r.Kind == table.SetRetention && r.Node != table.Restorer
 			if found = found || isRule; isRule || r.Version == after+1 {
-				reading.Epoch, reading.Time = r.Epoch, r.Time
+				reading = table.ExpiryClock{Rules: reading.Rules, Epoch: r.Epoch, Time: r.Time}
 			}
 		}
 		return found, nil
