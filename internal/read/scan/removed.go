@@ -347,7 +347,7 @@ func (s *Scanner) search(ctx context.Context, name, generation string, content t
 		if r.source.isKeyed() {
 			dead, err := r.dead(ctx)
 			// A version whose pack is lost can still be deleted.
-			if _, byVersion := r.selection.MatchesVersion(0); err != nil && !(byVersion && archive.IsDamage(err)) {
+			if _, byVersion := r.selection.MatchesVersion(0); err != nil && (len(conditions) == 0 || !byVersion || !archive.IsDamage(err)) {
 				return Found{}, err
 			}
 			r.leaveOut(dead)
