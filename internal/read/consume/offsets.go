@@ -146,6 +146,10 @@ func (t *timeSearch) amongRecords(ctx context.Context, column int, least string,
 	if open == 0 {
 		return nil
 	}
+	last, err := t.lastVersionOf(ctx, open)
+	if err != nil || last.Version == 0 {
+		return err
+	}
 	gone, err := t.undelivered(ctx, false)
 	if err != nil {
 		return err
@@ -153,19 +157,29 @@ func (t *timeSearch) amongRecords(ctx context.Context, column int, least string,
 	gone = append(append(gone, t.lost.Below.Earlier()), t.deleted...)
 	where := []string{k[column].Name + ".ge." + least}
 	columns := []string{k[table.KafkaPartition].Name, k[column].Name, k[table.KafkaShift].Name}
+	var untoldBelow table.RowID
 	unshown := table.Schema{k[table.KafkaShift], k[table.KafkaRawTimestamp]}
-	for b, err := range t.scan(ctx, unshown, where, columns, scan.Range{After: t.manifest.Trimmed, Through: t.Head.Version, Skip: gone}) {
+	for b, err := range t.scan(ctx, unshown, where, columns, scan.Range{After: t.manifest.Trimmed, Through: last.Version, Skip: gone}) {
 		if err != nil {
 			return err
 		}
+		wasOpen := open
 		for i := range b.Rows {
 			at, id := place{partition: int32(b.Columns[0].Int(i)), timestamp: b.Columns[1].Int(i) / units}, table.RowID(b.Columns[3].Int(i))
-			if highest := int64(id) + t.Head.Rejects.Received; !open.Has(at.partition) || highest < t.lost.Starts[at.partition] {
+			if id >= last.NextRow {
+				return nil
+			} else if highest := int64(id) + t.Head.Rejects.Received; !open.Has(at.partition) || id < untoldBelow || highest < t.lost.Starts[at.partition] {
 				continue
 			}
-			if at.position, err = t.positionOf(ctx, id); err != nil {
+			r, err := first(t.fromRow(ctx, id))
+			if err != nil {
 				return err
-			} else if shifts := &b.Columns[2]; !shifts.IsNull(i) {
+			} else if t.isUntold(&r) {
+				untoldBelow = r.Head().NextRow
+				continue
+			}
+			at.position = positionOfRow(&r, id)
+			if shifts := &b.Columns[2]; !shifts.IsNull(i) {
 				at.position += shifts.Int(i)
 			}
 			if at.position < t.lost.Starts[at.partition] {
@@ -177,19 +191,36 @@ func (t *timeSearch) amongRecords(ctx context.Context, column int, least string,
 				return nil
 			}
 		}
+		if open != wasOpen {
+			if last, err = t.lastVersionOf(ctx, open); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
-// positionOf returns a row's position, but for its shift.
-func (s *source) positionOf(ctx context.Context, id table.RowID) (position int64, _ error) {
-	r, err := first(s.fromRow(ctx, id))
+// lastVersionOf returns the head after the last record that could be the best of any of some partitions, or zero if the history has none.
+// A search ends there, so that a quiet partition does not make it read all the later records of the others.
+func (t *timeSearch) lastVersionOf(ctx context.Context, partitions table.PartitionSet) (table.Head, error) {
+	var end int64
+	for partition := range partitions.All {
+		end = max(end, t.best[partition].position)
+	}
+	for r, err := range t.fromPosition(ctx, end-1) {
+		return r.Head(), err
+	}
+	return table.Head{}, nil
+}
+
+// positionOfRow returns that of one of a version's rows, but for its shift.
+func positionOfRow(r *table.Record, id table.RowID) (position int64) {
 	for w := range r.Placed() {
 		if w.FirstRow <= id {
 			position = w.Position + int64(id-w.FirstRow)
 		}
 	}
-	return position, err
+	return position
 }
 
 // amongOtherRows searches those whose timestamp is their version's time.

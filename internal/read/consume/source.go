@@ -189,6 +189,11 @@ func (p *plan) add(r *table.Record, w table.Placed, partitions table.PartitionSe
 	p.pieces, p.through = append(p.pieces, piece{w.Position, r.Time / 1000, w.FirstRow, w.EndRow(), partitions}), r.Version
 }
 
+// isUntold reports whether consumers get none of a version's rows. Kafka tells nobody of what has expired, and a consumer would take a tombstone for its producer's.
+func (s *source) isUntold(r *table.Record) bool {
+	return r.Kind == table.Expire && table.IsManaged(s.Root.Name)
+}
+
 // plan may stop short of to.
 func (s *source) plan(ctx context.Context, from, to int64, wanted func(table.Placed) table.PartitionSet) (plan, error) {
 	p := plan{from: from, to: min(to, s.Head.Position())}
@@ -201,9 +206,7 @@ func (s *source) plan(ctx context.Context, from, to int64, wanted func(table.Pla
 			if len(p.pieces) == maxPieces {
 				p.to = min(p.to, w.Position)
 			}
-			// Kafka tells nobody of what has expired, and a consumer would take a tombstone for its producer's.
-			untold := r.Kind == table.Expire && table.IsManaged(s.Root.Name)
-			if untold || w.Rows == 0 || w.EndPosition() <= from || w.Position >= p.to {
+			if s.isUntold(&r) || w.Rows == 0 || w.EndPosition() <= from || w.Position >= p.to {
 				continue
 			}
 			partitions, first, end := w.Partitions(s.Root.Keyed), w.FirstRow, w.EndRow()

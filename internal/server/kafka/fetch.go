@@ -273,10 +273,11 @@ func (c *conn) listTopic(asked *kmsg.ListOffsetsRequestTopic, deadline time.Time
 			err = errMoved // Told of an unknown topic, it would follow auto.offset.reset, and by default skip to the end.
 		}
 		err = cmp.Or(c.stillLeads(asked.Topic, &route, found.Generation, refresh), err)
+		mayBeStart := when == earliest || when == latest && c.needsReachableEnds(&route)
 		for _, i := range some {
 			answer := &topic.Partitions[i]
 			if answer.ErrorCode = c.readCode(asked.Topic, &route, err); err == nil {
-				answer.Offset, answer.Timestamp = shifted(found.Found[answer.Partition].Offset, route.Shift, when == earliest), found.Found[answer.Partition].Timestamp
+				answer.Offset, answer.Timestamp = shifted(found.Found[answer.Partition].Offset, route.Shift, mayBeStart), found.Found[answer.Partition].Timestamp
 				answer.OldStyleOffsets = []int64{answer.Offset}
 			}
 		}
@@ -319,6 +320,8 @@ func (c *conn) keepFormerEnds(ctx context.Context, name string, free int64, ends
 
 func (c *conn) findOffsets(ctx context.Context, route *topics.Route, partitions table.PartitionSet, when int64) (consume.Offsets, error) {
 	switch {
+	case when == latest && c.needsReachableEnds(route):
+		return c.Logs.ReachableEnds(ctx, route.Table, route.Arrived, partitions)
 	case when == latest:
 		return c.Logs.Ends(ctx, route.Table)
 	case when == earliest:
@@ -333,6 +336,11 @@ func (c *conn) findOffsets(ctx context.Context, route *topics.Route, partitions 
 // When that closes, it drops the records that it has fetched ahead, but commits the offset of a control batch behind them.
 func (c *conn) misreadsControlBatches(q *kmsg.FetchRequest) bool {
 	return q.Version == kafkaGoFetch || q.Version == oldKafkaPythonFetch || c.mayBeLibrdkafka()
+}
+
+// needsReachableEnds reports whether the client may be a stream processor that gets no control batches, and the topic its changelog.
+func (c *conn) needsReachableEnds(route *topics.Route) bool {
+	return c.mayBeLibrdkafka() && table.IsManaged(route.Table)
 }
 
 func (c *conn) mayBeLibrdkafka() bool { return c.librdkafka.Load() || c.unfamiliar.Load() }

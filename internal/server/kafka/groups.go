@@ -108,12 +108,37 @@ func (c *conn) begin(q coordinator.Request) func() kmsg.Response {
 	case *kmsg.LeaveGroupRequest:
 		q.Group = body.Group
 	case *kmsg.OffsetFetchRequest:
-		q.Group = body.Group
+		if q.Group = body.Group; body.Topics == nil {
+			return func() kmsg.Response { return c.allOffsets(q) }
+		}
 	case *kmsg.OffsetDeleteRequest:
 		q.Group = body.Group
 	}
 	pending := c.Groups.Begin(q)
 	return func() kmsg.Response { return pending.Await(c.ctx).Response }
+}
+
+// allOffsets leaves out the topics and partitions that are not there now. Kafka has no offsets for those, and its tools fail at them.
+func (c *conn) allOffsets(q coordinator.Request) kmsg.Response {
+	response := c.Groups.Begin(q).Await(c.ctx).Response.(*kmsg.OffsetFetchResponse)
+	ctx, cancel := context.WithTimeout(c.on(""), catalogWait)
+	defer cancel()
+	refresh, all := sync.OnceValue(func() error { return c.Topics.Refresh(ctx) }), response.Topics
+	if len(all) == 0 || refresh() != nil {
+		return response
+	}
+	response.Topics = nil
+	for _, t := range all {
+		if c.checkCommitted(ctx, t.Topic, refresh) == kerr.UnknownTopicOrPartition.Code {
+			continue
+		} else if route, err := c.Topics.Route(t.Topic); err == nil {
+			t.Partitions = slices.DeleteFunc(t.Partitions, func(p kmsg.OffsetFetchResponseTopicPartition) bool { return !route.Has(p.Partition) })
+		}
+		if len(t.Partitions) > 0 {
+			response.Topics = append(response.Topics, t)
+		}
+	}
+	return response
 }
 
 // commit answers by itself for the partitions that are not there, or that the token may not read.

@@ -29,7 +29,7 @@ func (n *Node) newDirectory(scanner *scan.Scanner, alterer alter.Alterer) *coord
 	}
 	return &coordinator.Directory{
 		Logs:   &coordinator.Logs{Writes: n.writes, Open: open, Delete: n.remover.Delete, Create: create},
-		Access: &coordinator.Access{Auth: n.keyring, Topics: n.topics},
+		Access: &coordinator.Access{Auth: n.keyring, Topics: n.topics, Find: n.writes.Find},
 		Lag:    n.logs.Lag,
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/kafka/group"
+	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/topics"
 )
 
@@ -22,8 +24,11 @@ type Topics interface {
 type Access struct {
 	Auth   auth.Authorizer
 	Topics Topics
+	// Find is write.Service's.
+	Find func(ctx context.Context, name string) (table.ID, error)
 
 	refreshed atomic.Pointer[time.Time]
+	absent    sync.Map // when each deleted topic's own name was last seen to have no table
 }
 
 // check returns nil if a token may read some topics of a group that has these offsets.
@@ -31,12 +36,12 @@ type Access struct {
 func (a *Access) check(ctx context.Context, token string, names []string, offsets group.Offsets, came time.Time) error {
 	if err := a.refresh(ctx, time.Now().Add(-auth.MaxAge)); err != nil {
 		return err
-	} else if err := a.allows(token, names, offsets); !errors.Is(err, auth.ErrForbidden) {
+	} else if err := a.allows(ctx, token, names, offsets); !errors.Is(err, auth.ErrForbidden) {
 		return err
 	} else if err := a.refresh(ctx, came); err != nil {
 		return err
 	}
-	return a.allows(token, names, offsets)
+	return a.allows(ctx, token, names, offsets)
 }
 
 // refresh reads the topics, unless it has done so since a time.
@@ -50,18 +55,38 @@ func (a *Access) refresh(ctx context.Context, since time.Time) error {
 	return nil
 }
 
-func (a *Access) allows(token string, names []string, offsets group.Offsets) error {
+func (a *Access) allows(ctx context.Context, token string, names []string, offsets group.Offsets) error {
 	// Offsets of a known table say whose the group is. Those of a forgotten one, which never expire, must not shut that owner out.
 	owned := false
 	for name := range offsets {
 		owned = owned || a.tableOf(name, false) != ""
 	}
 	for _, name := range names {
-		if err := a.Auth.Authorize(token, auth.Read, a.tableOf(name, offsets[name] != nil && !owned)); err != nil {
+		err := a.Auth.Authorize(token, auth.Read, a.tableOf(name, offsets[name] != nil && !owned))
+		if errors.Is(err, auth.ErrForbidden) {
+			err = a.allowsDeleted(ctx, token, name, err)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return a.Auth.Authorize(token, auth.Read, "")
+}
+
+// allowsDeleted may lift a refusal. A deleted topic leads to the table of its own name, but while there is none, it counts as the one that it had.
+func (a *Access) allowsDeleted(ctx context.Context, token, topic string, refusal error) error {
+	route, _ := a.Topics.Route(topic)
+	if route.Table == "" || route.BeforeDeletion == "" || a.Auth.Authorize(token, auth.Read, route.BeforeDeletion) != nil {
+		return refusal
+	} else if seen, known := a.absent.Load(route.Table); known && time.Since(seen.(time.Time)) < auth.MaxAge {
+		return nil
+	}
+	asked := time.Now()
+	if _, err := a.Find(ctx, route.Table); !errors.Is(err, table.ErrNotFound) {
+		return cmp.Or(err, refusal)
+	}
+	a.absent.Store(route.Table, asked)
+	return nil
 }
 
 // tableOf returns the table on which a topic needs the right. That is none for a topic that has yet to be defined.
