@@ -5,3 +5,5 @@
 - `TestATombstoneRemovesItsRowOrIsRefused` keeps its keys, and tries each in all seven spellings. A key removes its own row in the listed ones, and no row in any other.
 - `TestATombstoneForSomethingElseRemovesNoRow` listed which samples of a table let a plain key through. None does now. It checks instead that a miskeyed record shuts tombstones out on another node at once, and until an admin's word.
 - The tests of `acks=0` and of a key with two columns state their spellings.
+
+The case `a-long-key-that-looks-like-a-frame-removes-another-row` came with the demand that a plain tombstone is taken without a setting. It now states `--keys binary` before that same demand, and first checks that no other row goes without one.

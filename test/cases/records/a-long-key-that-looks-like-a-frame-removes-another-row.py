@@ -17,7 +17,13 @@ LARGE, OTHER = 0x01_80_80_02, 16_384
 def case():
     c, registry = start()
     registry.add('"string"' if os.environ.get("CONTROL") else '"long"')
+    assert c.cli("create", "unstated", "id:long:required", "--key", "id").returncode == 0
+    produce(c, "unstated", (struct.pack(">q", OTHER), json.dumps({"id": OTHER})))
+    offer(c, "unstated", (struct.pack(">q", LARGE), None))
+    expect(c.rows("unstated") == [{"id": OTHER}], f"without a stated spelling, the tombstone of {LARGE} has removed {OTHER}")
+
     assert c.cli("create", "orders", "id:long:required", "--key", "id").returncode == 0
+    assert c.cli("topic", "set", "orders", "orders", "--keys", "binary").returncode == 0
     produce(c, "orders", *[(struct.pack(">q", n), json.dumps({"id": n})) for n in (OTHER, LARGE)])
     tombstone = struct.pack(">q", LARGE), None
     first = offer(c, "orders", tombstone)
