@@ -34,6 +34,8 @@ func loadCommand() *cobra.Command {
 	// Lets a load finish that would stop at such a value, which is no gain to measure. Off because it changes values to fit a
 	// type. Give it if those digits do not matter (journal/r4-32-inferred-types-changed-values.md).
 	cmd.Flags().BoolVar(&options.AllowRounding, "allow-rounding", false, "go on where a column's type would round a value, drop its nanoseconds or read 007 as 7")
+	// Has no gain to measure. Off because it shuts out the table's consumers. Give it if they all go by offsets (journal/r8-resending-kafkas-rejects.md).
+	cmd.Flags().BoolVar(&options.MixWithKafka, "mix-with-kafka", false, mixUsage)
 	// Lets such a pipe load, which is no gain to measure. Off because a program that dies in mid-line looks the same, and 1200 once landed
 	// as 12. Give it if you know that the input is complete (journal/r4-32-load-stored-a-cut-line.md).
 	cmd.Flags().BoolVar(&options.LastLineIsWhole, "last-line-is-whole", false, "take a pipe's last line even if it has no line end")

@@ -29,6 +29,8 @@ func rescueCommand() *cobra.Command {
 	})
 }
 
+const mixUsage = "write to a keyed table that has only Kafka's records, although its consumers then need by-offset"
+
 func rejectsCommand() *cobra.Command {
 	var q client.Query
 	var records, resend, kafka bool
@@ -49,14 +51,15 @@ func rejectsCommand() *cobra.Command {
 	// Turns rejects into rows without losing or doubling any, which is no gain to measure. Off because it writes and deletes, where the
 	// command otherwise only shows. Give it once the table can take those rows (journal/r4-32-rejects-were-lost-when-reloaded.md).
 	cmd.Flags().BoolVar(&resend, "resend", false, "send them again, and delete those that have landed as rows or as new rejects")
-	// Neither has a gain to measure. Off because only the user can know that no row becomes wrong (journal/r7-undoing-in-keyed-tables.md).
-	cmd.Flags().BoolVar(&vouched.ReplaceLater, "replace-later", false, "with --resend, in a keyed table without newest_by: let a record replace its key's later row")
+	// None has a gain to measure. Off because only the user can know that no row becomes wrong (journal/r7-undoing-in-keyed-tables.md, journal/r8-resending-kafkas-rejects.md).
+	cmd.Flags().BoolVar(&vouched.ReplaceLater, "replace-later", false, "with --resend, in a keyed table: let a record undo its key's later changes")
+	cmd.Flags().BoolVar(&vouched.MixWithKafka, "mix-with-kafka", false, "with --resend: "+mixUsage)
 	cmd.Flags().BoolVar(&vouched.DecimalPoint, "decimal-point", false, "with --resend: 1.200 in CSV is 1.2, even if no other value of its column shows that")
 	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
 		if resend && (records || q.Limit != 0) {
 			return errors.New("--resend goes with neither --records nor --limit")
 		} else if !resend && vouched != (cli.ResendOptions{}) {
-			return errors.New("--replace-later and --decimal-point need --resend")
+			return errors.New("--replace-later, --mix-with-kafka and --decimal-point need --resend")
 		} else if resend {
 			return s.Resend(ctx, args[0], q, vouched)
 		}

@@ -37,6 +37,7 @@ type LoadOptions struct {
 	Dialect                         load.Dialect // but for its Delimiter and Encoding
 	PartitionColumns, New, SameFile bool
 	AllowRounding, LastLineIsWhole  bool
+	MixWithKafka                    bool
 	// TotalLabels is what load.Dialect.SetTotalLabels takes.
 	TotalLabels []string
 	// DryRun only shows the columns that a new table would get, and so needs no Client.
@@ -122,6 +123,11 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 		return s.show(map[string]any{"columns": columns}, func() error {
 			return printGrid(s.Out, columns, func(c client.Column) []string { return []string{c.Name, c.Type} }, "COLUMN", "TYPE")
 		})
+	}
+	if !o.MixWithKafka {
+		if err := checkWouldNotMix(ctx, s.Client, name); err != nil {
+			return err
+		}
 	}
 	if err := loader.Load(ctx, paths); err != nil {
 		return err

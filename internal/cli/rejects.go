@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/format/framed"
 	"github.com/turntable-db/turntable/internal/format/interchange"
 )
 
@@ -74,7 +75,9 @@ func (f recordForm) line(r client.Reject) (line []byte, ok bool) {
 		return r.Record, f.header != ""
 	}
 	var compact bytes.Buffer
-	if !bytes.Contains(r.Record, []byte("\n")) {
+	if _, isFramed := framed.ID(r.Record); isFramed {
+		return r.Record, false
+	} else if !bytes.Contains(r.Record, []byte("\n")) {
 		return r.Record, len(bytes.TrimSpace(r.Record)) > 0
 	} else if json.Compact(&compact, r.Record) != nil {
 		return r.Record, false

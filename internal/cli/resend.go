@@ -15,6 +15,7 @@ import (
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/cli/load"
 	"github.com/turntable-db/turntable/internal/format/framed"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 const (
@@ -26,14 +27,20 @@ const (
 
 // ResendOptions has what the user vouches for.
 type ResendOptions struct {
-	// ReplaceLater lets a reject replace its key's later row, in a keyed table without newest_by.
+	// ReplaceLater lets a reject undo its key's later changes, where newest_by does not prevent that.
 	ReplaceLater bool
+	// MixWithKafka lets rejects land in a keyed table that has had only Kafka's records.
+	MixWithKafka bool
 	// DecimalPoint says that 1.200 in CSV is 1.2.
 	DecimalPoint bool
 }
 
-var errWouldReplace = errors.New("the table has a key and no newest_by, so a reject that lands now would undo any later write, removal or delete of its key. " +
-	"Nothing has been sent. Save the records with --records and load those that are still current, or give --replace-later to send them all")
+var (
+	errWouldReplace = errors.New("the table has a key and no newest_by, so a reject that lands now would undo any later write, removal or delete of its key. " +
+		"Nothing has been sent. Save the records with --records and load those that are still current, or give --replace-later to send them all")
+	errWouldRevive = errors.New("the table has a key and gets Kafka's records, so a reject that lands now could bring back a key that a later tombstone has removed. " +
+		"Nothing has been sent. Produce the records that are still current again, or give --replace-later to send them all")
+)
 
 // resender sends rejects again, and deletes a version's once all of them have landed, as rows or as new rejects.
 // Each write is named after the one that its rejects came in, so a second run repeats it and adds nothing.
@@ -43,6 +50,8 @@ type resender struct {
 	opts   ResendOptions
 
 	doubts map[uint64]error // about the versions that are not sent, since a value could change
+
+	sendsAny, sendsKafkas bool // of the rejects that have been saved
 
 	version   uint64            // that is being sent
 	whole     bool              // all of its rejects so far have been sent, or are in the piece
@@ -84,6 +93,9 @@ func (s *Session) Resend(ctx context.Context, name string, q client.Query, opts 
 	}
 	defer func() { err = errors.Join(err, spool.Close()) }()
 	if err := errors.Join(os.Remove(spool.Name()), r.save(ctx, q.After, spool)); err != nil {
+		return err
+	}
+	if err := r.checkKeyed(ctx); err != nil {
 		return err
 	}
 	if err := r.sendAll(ctx, spool); client.Code(err) == "table_altered" {
@@ -148,15 +160,17 @@ func (s *screen) judge() {
 func (r *resender) save(ctx context.Context, after uint64, spool *os.File) error {
 	out := bufio.NewWriter(spool)
 	encoder, screened := json.NewEncoder(out), screen{resender: r}
-	for reject, err := range r.client.Rejects(ctx, r.table.Name, client.Query{After: after, Generation: r.table.Generation}) {
+	columns := []string{"version", "token", "received_at", "error", "record", table.KafkaSchema[table.KafkaPartition].Name}
+	for reject, err := range r.client.Rejects(ctx, r.table.Name, client.Query{After: after, Generation: r.table.Generation, Columns: columns}) {
 		if err == nil {
 			err = encoder.Encode(reject)
 		}
 		if err != nil {
 			return err
 		}
-		if screened.take(reject); r.wouldReplace(reject, screened.form) {
-			return errWouldReplace
+		screened.take(reject)
+		if _, ok := r.sendable(reject, screened.form); ok {
+			r.sendsAny, r.sendsKafkas = true, r.sendsKafkas || reject.Partition != nil
 		}
 	}
 	screened.judge()
@@ -165,13 +179,36 @@ func (r *resender) save(ctx context.Context, after uint64, spool *os.File) error
 	return errors.Join(err, seekErr)
 }
 
-// wouldReplace reports whether a reject would be sent, and would then win over its key's later changes without the user's word.
-func (r *resender) wouldReplace(reject client.Reject, form recordForm) bool {
-	if lastWins := len(r.table.Key) > 0 && r.table.NewestBy == ""; !lastWins || r.opts.ReplaceLater {
-		return false
+// checkKeyed refuses, without the user's word, to shut out a keyed table's consumers or to undo a key's later changes.
+// A Kafka tombstone takes its newest_by from the key's rows, and a reject is no row, so newest_by does not guard such a table.
+func (r *resender) checkKeyed(ctx context.Context) (err error) {
+	if len(r.table.Key) == 0 || !r.sendsAny {
+		return nil
 	}
-	line, ok := form.line(reject)
-	return ok && !r.isEvent(line)
+	byKafka := r.sendsKafkas
+	if !byKafka {
+		byKafka, err = hasRow(ctx, r.client, r.table, true)
+	}
+	if err == nil && byKafka && !r.opts.MixWithKafka {
+		err = checkIsMixed(ctx, r.client, r.table)
+	}
+	switch {
+	case err != nil || r.opts.ReplaceLater:
+		return err
+	case r.table.NewestBy == "":
+		return errWouldReplace
+	case byKafka:
+		return errWouldRevive
+	}
+	return nil
+}
+
+// sendable returns a reject's record as a line of a body. A Kafka record may have any bytes. Unless it is a JSON object,
+// it could only become a reject again, without its key and headers, and without the bytes that pass for a line's end.
+func (r *resender) sendable(reject client.Reject, form recordForm) (line []byte, ok bool) {
+	line, ok = form.line(reject)
+	canBeRow := reject.Partition == nil || isObject(line) && json.Valid(line)
+	return line, ok && canBeRow && !r.isEvent(line)
 }
 
 func (r *resender) sendAll(ctx context.Context, spool io.Reader) error {
@@ -197,8 +234,8 @@ func (r *resender) sendAll(ctx context.Context, spool io.Reader) error {
 }
 
 func (r *resender) add(ctx context.Context, reject client.Reject, form recordForm) error {
-	line, ok := form.line(reject)
-	if !ok || r.doubts[reject.Version] != nil || r.isEvent(line) {
+	line, ok := r.sendable(reject, form)
+	if !ok || r.doubts[reject.Version] != nil {
 		r.Unsent, r.whole = r.Unsent+1, false
 		return nil
 	}

@@ -61,7 +61,7 @@ func changes(kind string, text []byte) string {
 	case err != nil:
 	case isCode(text):
 		return "drop the start of"
-	case kind == "double" && !keepsDigits(text),
+	case (kind == "double" || kind == "float") && !keepsDigits(text),
 		kind == "float" && float64(float32(f)) != f && !sameNumber(text, strconv.AppendFloat(nil, f, 'e', -1, 32)):
 		return rounds
 	}

@@ -96,8 +96,11 @@ func (d *Dialect) namesFor(l layout, width int) ([]string, error) {
 	for _, c := range d.table.Columns {
 		names = append(names, c.Name)
 	}
-	if width < len(names) { // Only a file that has all columns has the filled ones.
-		names = ordinaryNames(d.table)
+	if ordinary := ordinaryNames(d.table); width < len(names) {
+		names = ordinary
+	} else if at := slices.IndexFunc(names, table.IsFilledName); at >= 0 {
+		return nil, fmt.Errorf("without a header, field %d would go to the column %s, which the nodes fill, and be discarded. "+
+			"Add a header, or leave only the fields of the table's %d own columns", at+1, names[at], len(ordinary))
 	}
 	own := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return d.partitionOf(name) >= 0 })
 	if len(own) == width {

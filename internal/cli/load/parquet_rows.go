@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -23,6 +24,10 @@ const runSize, runRows = 1 << 20, 2048
 // DuckDB takes the steps between 32-bit integers in 64 bits, and so may write them with 33, which Parquet forbids.
 var errWideDeltas = errors.New("its 32-bit integers are stored in steps of over 32 bits, which cannot be read here. " +
 	"Write the file again with the column as a BIGINT, or without DuckDB's PARQUET_VERSION v2")
+
+// Arrow's library has no decoder for these. Spark stores a decimal of over 18 digits so, once its dictionary is full.
+var errFixedDeltas = errors.New("its values have a fixed length and the encoding DELTA_BYTE_ARRAY, which cannot be read here. " +
+	"Write the file again without parquet.writer.version=v2")
 
 // runReader reads one row group at a time, so that a column which ends early can't put values beside the wrong rows.
 type runReader struct {
@@ -94,7 +99,9 @@ func (r *runReader) openGroup() (err error) {
 	var leaves []int
 	for i := range meta.Schema.NumColumns() {
 		chunk, err := group.ColumnChunk(i)
-		if err == nil {
+		if err == nil && chunk.Type() == parquet.Types.FixedLenByteArray && slices.Contains(chunk.Encodings(), parquet.Encodings.DeltaByteArray) {
+			err = errFixedDeltas
+		} else if err == nil {
 			err = r.source.vet(chunk)
 		}
 		if leaves = append(leaves, i); err != nil {

@@ -37,7 +37,12 @@ func (r *run) send(ctx context.Context, in *input, w *watch) error {
 		in.csv.table = r.table // Standard input was opened before a new table was there.
 	}
 	progress := Progress{File: in.name}
-	source := &batches{in: in, prepare: func(b batch) (batch, error) { return in.prepare(b, r.exact) }}
+	source := &batches{in: in, prepare: func(b batch) (_ batch, err error) {
+		if b, err = in.prepare(b, r.exact); err == nil && keepsRecords(r.table) {
+			err = in.checkUnfit(b)
+		}
+		return b, err
+	}}
 	defer source.stop()
 	for sequence := uint64(0); ; {
 		b, err := source.next()
