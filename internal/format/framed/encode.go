@@ -25,6 +25,9 @@ const (
 	inColumn            // the record may have had a null, or no such field
 )
 
+// isUnset reports whether a value only stands for a column or a struct's field that is null. A map has no such entry.
+func (v *value) isUnset() bool { return v.kind == null && v.n == inColumn }
+
 // Encoder makes records of one table's rows. It is not safe for concurrent use.
 type Encoder struct {
 	tape
@@ -101,6 +104,7 @@ func (e *Encoder) addRow(b *rows.Batch, row int) error {
 		for c := 0; c < len(b.Columns) && err == nil; c++ {
 			switch column, bound := &b.Schema[c], &e.binding.columns[c]; {
 			case c == rescue && rescues, bound.isUsurper && b.Columns[c].IsNull(row):
+			case table.IsFilledName(column.Name) && !bound.isBound: // The node has filled it, and not the record.
 			case bound.isUsurper: // JSON had a field that its schema lacks, and two of its fields would now have one name.
 				err = errMisfit
 			default:

@@ -66,13 +66,17 @@ func (e *Encoder) appendAvro(dst []byte, a *avroType, at int32) (_ []byte, err e
 	}
 	var count int64
 	for i := at + 1; i < v.end; i = e.values[i].end {
-		count++
+		if !e.values[i].isUnset() {
+			count++
+		}
 	}
 	if count > 0 {
 		dst = binary.AppendVarint(dst, count)
 	}
 	for i := at + 1; i < v.end && err == nil; i = e.values[i].end {
-		if a.kind == object {
+		if e.values[i].isUnset() {
+			continue
+		} else if a.kind == object {
 			dst = appendAvroBytes(dst, e.values[i].name)
 		}
 		dst, err = e.appendAvro(dst, a.inner[0], i)

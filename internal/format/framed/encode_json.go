@@ -103,7 +103,7 @@ func (e *Encoder) appendShaped(dst []byte, shape jsonShape, at int32) []byte {
 		if v.kind == list && n < len(shape.first) {
 			inner = shape.first[n]
 		}
-		if unset := e.values[i].kind == null && e.values[i].n == inColumn; unset && (!inner.nullable || e.member(at, name, absent) != absent) {
+		if e.values[i].isUnset() && (!inner.nullable || e.member(at, name, absent) != absent) {
 			continue
 		} else if len(dst) > start {
 			dst = append(dst, ',')

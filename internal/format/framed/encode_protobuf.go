@@ -59,6 +59,7 @@ func (e *Encoder) appendRepeated(dst []byte, f *messageField, at int32) (_ []byt
 	all := len(dst)
 	for i := at + 1; i < e.values[at].end && err == nil; i = e.values[i].end {
 		switch {
+		case e.values[i].isUnset():
 		case f.isMap:
 			dst, err = e.appendEntry(dst, f, i)
 		case f.packs: // Every parser takes that, whatever the schema says.

@@ -16,6 +16,7 @@ import (
 	_ "google.golang.org/genproto/googleapis/type/fraction"       // registers its file
 	_ "google.golang.org/genproto/googleapis/type/interval"       // registers its file
 	_ "google.golang.org/genproto/googleapis/type/latlng"         // registers its file
+	_ "google.golang.org/genproto/googleapis/type/localized_text" // registers its file
 	_ "google.golang.org/genproto/googleapis/type/money"          // registers its file
 	_ "google.golang.org/genproto/googleapis/type/month"          // registers its file
 	_ "google.golang.org/genproto/googleapis/type/phone_number"   // registers its file

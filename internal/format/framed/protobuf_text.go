@@ -46,6 +46,7 @@ func (texts protobufTexts) find(path string, implied impliedEntries) (protocompi
 		return protocompile.SearchResult{}, err
 	}
 	file.Name = &path
+	descriptorAs2023(file)
 	dropCustomOptions(file, file)
 	return protocompile.SearchResult{Proto: file}, walk.DescriptorProtos(file, func(_ protoreflect.FullName, part proto.Message) error {
 		dropCustomOptions(file, part)
@@ -61,7 +62,7 @@ func (texts protobufTexts) find(path string, implied impliedEntries) (protocompi
 // parseProtobuf also takes a map that is spelt out, as a repeated message with "option map_entry = true".
 func parseProtobuf(path, text string, implied impliedEntries) (*descriptorpb.FileDescriptorProto, error) {
 	handler := reporter.NewHandler(nil)
-	tree, err := parser.Parse(path, strings.NewReader(text), handler)
+	tree, err := parser.Parse(path, strings.NewReader(textAs2023(text)), handler)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +138,7 @@ func dropCustomOptions(file *descriptorpb.FileDescriptorProto, part proto.Messag
 			if !slices.Contains(file.Dependency, confluentMeta) {
 				file.Dependency = append(file.Dependency, confluentMeta)
 			}
-		case names[0].GetIsExtension():
+		case names[0].GetIsExtension(), len(names) > 1 && slices.Contains(featuresOf2024, names[1].GetNamePart()):
 			continue
 		}
 		all.Set(kept, all.Get(i))

@@ -41,9 +41,8 @@ type answer struct {
 // fetching gathers what one schema refers to.
 type fetching struct {
 	*Client
-	seen       map[reference]bool
-	references []framed.Reference
-	bytes      int
+	referred referred
+	bytes    int
 }
 
 func (c *Client) fetch(id uint32) (*framed.Schema, error) {
@@ -55,14 +54,14 @@ func (c *Client) fetch(id uint32) (*framed.Schema, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	f := fetching{Client: c, seen: map[reference]bool{}}
+	f := fetching{Client: c, referred: referred{}}
 	a, err := f.withReferences(ctx, c.base.JoinPath("schemas/ids", strconv.Itoa(int(int32(id))))) // The registry's ids have a sign.
 	if errors.Is(err, errTooLarge) {
 		return framed.Unusable(err), nil
 	} else if err != nil {
 		return nil, err
 	}
-	return framed.Compile(a.SchemaType, a.Schema, f.references), nil
+	return f.referred.compile(a), nil
 }
 
 func (f *fetching) withReferences(ctx context.Context, at *url.URL) (answer, error) {
@@ -72,18 +71,16 @@ func (f *fetching) withReferences(ctx context.Context, at *url.URL) (answer, err
 	}
 	f.bytes += len(a.Schema)
 	for _, r := range a.References {
-		if f.seen[r] {
+		if _, seen := f.referred[r]; seen {
 			continue
-		} else if f.seen[r] = true; len(f.seen) > maxReferences || f.bytes > framed.MaxSchemaBytes {
+		} else if f.referred[r] = (answer{}); len(f.referred) > maxReferences || f.bytes > framed.MaxSchemaBytes {
 			return a, errTooLarge
 		}
 		at := f.base.JoinPath("subjects", url.PathEscape(r.Subject), "versions", strconv.Itoa(r.Version))
 		at.RawQuery = "deleted=true"
-		referred, err := f.withReferences(ctx, at)
-		if err != nil {
+		if f.referred[r], err = f.withReferences(ctx, at); err != nil {
 			return a, err
 		}
-		f.references = append(f.references, framed.Reference{Name: r.Name, Text: referred.Schema})
 	}
 	return a, nil
 }
