@@ -107,7 +107,8 @@ func TestEveryReadAgreesWithTheModel(t *testing.T) {
 	// The test must not go on passing once it no longer gets as far as these.
 	for _, event := range []string{"await a checkpoint", "data files", "writes that shared a version", "reads with rows", "Kafka batches", "bounds", "widened columns",
 		"deletes with rows", "position deletes", "erasures", "expiries", "deleted rejects", "earlier names", "rescued fields", "rescued fields of dropped columns",
-		"reads with nested values", "bounds of fields", "removals of keys", "tombstones", "settled rows", "position deletes in sorted files"} {
+		"reads with nested values", "bounds of fields", "removals of keys", "tombstones", "settled rows", "position deletes in sorted files",
+		"confined reads", "refusals of confined readers", "newest rows", "copies that begin late"} {
 		if reached.counts[event] == 0 {
 			t.Errorf("no seed reached %q", event)
 		}
@@ -145,6 +146,7 @@ func newSite(t *testing.T, erases bool, env ...string) *site {
 type run struct {
 	*testing.T
 	*site
+	seed    uint64
 	random  data.Random
 	table   string
 	model   model
@@ -164,13 +166,14 @@ type run struct {
 	spoiler *data.Random // see rejects_test.go
 	rejects []reject     // that the table holds
 
+	tokens    int // how many have been made
 	writes    int // how many have been named
 	valueRoom int // how many more values may be written, which bounds the run's time
 	longBytes int // of long values in each write
 }
 
 func newRun(t *testing.T, s *site, seed uint64, reached *tally) *run {
-	r := &run{T: t, site: s, random: data.NewRandom(seed), table: fmt.Sprint("seed_", seed), reached: reached}
+	r := &run{T: t, site: s, seed: seed, random: data.NewRandom(seed), table: fmt.Sprint("seed_", seed), reached: reached}
 	r.sorted = seed >= firstSortedSeed
 	r.keyed = seed >= firstKeyedSeed && !r.sorted
 	r.random.Nests = seed >= firstNestedSeed && (seed < firstKeyedSeed || seed%16 >= 8)
@@ -222,6 +225,7 @@ func (r *run) play() {
 		op := data.Pick(r.random, choices...)
 		if r.step(op); op.name == "await a checkpoint" || op.name == "delete" {
 			r.lookUpOften(i)
+			r.readAsOthers(i)
 		}
 	}
 	r.step(operation{name: "read in every way", do: (*run).readInEveryWay})
@@ -229,6 +233,7 @@ func (r *run) play() {
 	r.step(operation{name: "read in every way", do: (*run).readInEveryWay})
 	r.lookUpOften(steps)
 	r.lookUpOften(steps + 1)
+	r.readAsOthers(steps)
 	r.command("verify", r.table)
 	if *exportDir != "" {
 		r.export()
