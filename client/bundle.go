@@ -32,7 +32,7 @@ type bundle struct {
 func canShare(out *outgoing) bool {
 	w := &out.write
 	plain := cmp.Or(w.Format, NDJSON) == NDJSON && !w.Divert && len(w.Body) <= bundleBytes
-	return plain && bytes.HasSuffix(w.Body, []byte("\n")) && !bytes.Contains(w.Body, []byte("_turntable_write"))
+	return plain && bytes.HasSuffix(w.Body, []byte("\n")) && !bytes.Contains(w.Body, []byte(`_turntable_write"`))
 }
 
 // send ends every write.

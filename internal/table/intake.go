@@ -49,6 +49,16 @@ type EarlierName struct {
 	Field FieldID
 }
 
+// EarlierNames returns those of Renamed that are one column's.
+func (in Intake) EarlierNames(id FieldID) (names []string) {
+	for _, earlier := range in.Renamed {
+		if earlier.Field == id {
+			names = append(names, earlier.Name)
+		}
+	}
+	return names
+}
+
 const (
 	// maxNameBytes bounds each of the two lists, at some thousands of ordinary names. A rename beyond it
 	// is refused, since a write with unknown=ignore would lose the values under a forgotten name. A drop

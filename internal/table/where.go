@@ -25,6 +25,9 @@ type Where struct {
 // ErrOutsideWhere means that a request could touch or show rows that its token's Where leaves out.
 var ErrOutsideWhere = errors.New("the token does not allow this")
 
+// ErrRowOutside is the ErrOutsideWhere for which a write's rows are to blame. The token may write others.
+var ErrRowOutside = fmt.Errorf("%w", ErrOutsideWhere)
+
 // IsZero reports whether w confines nothing.
 func (w Where) IsZero() bool { return w.Column == "" }
 
@@ -47,4 +50,9 @@ func (w Where) Filter() string { return w.Column + ".eq." + w.Value }
 // Refuse returns ErrOutsideWhere with a reason. It is ErrInvalid too, since newer columns may cure it, and a repeat alone never does.
 func (w Where) Refuse(format string, args ...any) error {
 	return fmt.Errorf("%w: it is only for rows whose %s is %q, and %s%.0w", ErrOutsideWhere, w.Column, w.Value, fmt.Sprintf(format, args...), ErrInvalid)
+}
+
+// RefuseRow is Refuse with ErrRowOutside.
+func (w Where) RefuseRow(format string, args ...any) error {
+	return fmt.Errorf("%w%.0w", w.Refuse(format, args...), ErrRowOutside)
 }

@@ -64,6 +64,12 @@ func ProducerKey(producer, key string) Name {
 	return Name{Kind: ByKey, Key: producer + producerKeySeparator + key}
 }
 
+// CutProducerKey returns what ProducerKey has made a Key of.
+func CutProducerKey(joined string) (producer, key string) {
+	producer, key, _ = strings.Cut(joined, producerKeySeparator)
+	return producer, key
+}
+
 // Attempt identifies one attempt at a write: the node that took it from the client, which is
 // called its origin, and a serial number there.
 type Attempt struct {

@@ -1,6 +1,8 @@
 """Connections that fail if they end within an answer's headers. http.client would take that for a whole answer with an empty body."""
 
+import contextlib
 import http.client
+import ssl
 from typing import Any
 
 import urllib3
@@ -34,6 +36,11 @@ class _Connection(urllib3.connection.HTTPConnection):
 
 class _SecureConnection(urllib3.connection.HTTPSConnection):
     response_class = _Response
+
+    def request(self, *args: Any, **named: Any) -> None:
+        """A node may have refused the body, and hung up on the rest of it. So the answer is looked for all the same, as urllib3 does without TLS."""
+        with contextlib.suppress(ssl.SSLEOFError, ssl.SSLZeroReturnError, ssl.SSLSyscallError):
+            super().request(*args, **named)
 
 
 class _Pool(urllib3.HTTPConnectionPool):

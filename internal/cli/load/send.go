@@ -190,7 +190,10 @@ func explain(err error, in *input, b batch) error {
 	case "table_altered":
 		return fmt.Errorf("%w\nWhat was loaded before %s %d is in the table that had the name until now. "+
 			"The same command again loads everything into the present one", err, in.unit, b.linesBefore+in.headerLines+1)
-	case "invalid_request":
+	case "other_token":
+		return errors.New("a token with another --producer or --where has loaded some or all of it. Nothing was loaded now, since rows could land twice. " +
+			"Finish it with a token like that one, and load the rows that it may not write from a file of their own. With --as NAME all its rows land, even those that have landed before")
+	case "invalid_request", "row_forbidden":
 		if in.text != nil && strings.Contains(err.Error(), "UTF-8") {
 			err = fmt.Errorf("%w. %s", err, encodingAdvice)
 		}

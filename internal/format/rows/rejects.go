@@ -82,7 +82,7 @@ func (b *Builder) RejectWithNote(record []byte, cause error, note string) error 
 		return badRow(record, cause)
 	}
 	if b.confined != nil { // No one can tell whose it is.
-		return b.confined.refuse("may leave no rejects, but row %d is bad: %v", b.rows+1, cause)
+		return b.confined.refuse("may leave no rejects, but row %d of this write is bad: %v", b.rows+1, cause)
 	}
 	b.unknownNames = b.unknownNames || errors.Is(cause, ErrUnknownColumn)
 	if b.abandonRow(); b.KeepsValues() {

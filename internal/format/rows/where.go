@@ -57,7 +57,7 @@ func confine(s table.Schema, w table.Where) *confinement {
 // refuse keeps the first reason.
 func (c *confinement) refuse(format string, args ...any) error {
 	if c.refusal == nil {
-		c.refusal = c.where.Refuse(format, args...)
+		c.refusal = c.where.RefuseRow(format, args...)
 	}
 	return overLimit{c.refusal}
 }
@@ -65,7 +65,7 @@ func (c *confinement) refuse(format string, args ...any) error {
 // checkRow takes the row that b is ending.
 func (c *confinement) checkRow(b *Builder) error {
 	if removesAll := b.keyed != nil && b.change(table.ChangeLacks).Int(b.batch.Rows) >= table.LacksKey; removesAll || !c.allows(&b.batch, b.batch.Rows+1) {
-		return c.refuse("row %d is not one of those", b.rows+1)
+		return c.refuse("row %d of this write is not one of those", b.rows+1)
 	}
 	return nil
 }
@@ -85,4 +85,32 @@ func (c *confinement) allows(batch *Batch, end int) bool {
 		}
 	}
 	return true
+}
+
+// OnlyValue returns the value that all rows of one write's file have in a column, if a table.Where could have it.
+func OnlyValue(c table.Column, file []byte) (value string, isOnly bool, _ error) {
+	if c.Type.IsNested() || c.Type.Primitive == table.JSON {
+		return "", false, nil
+	}
+	s := table.Schema{c}
+	b, first, isOnly := NewBatch(s), newVector(c.Type), true
+	err := eachBlock(file, s, func(d *decoder, from *block) error {
+		if b.reset(s); !isOnly {
+			return nil
+		} else if err := d.appendBlock(b, from, nil); err != nil {
+			return err
+		}
+		for v, row := &b.Columns[0], 0; row < b.Rows && isOnly; row++ {
+			if isOnly = !v.IsNull(row); isOnly && first.Len() == 0 {
+				first.addFrom(v, row)
+			}
+			isOnly = isOnly && v.compare(row, first) == 0
+		}
+		return nil
+	})
+	if err != nil || !isOnly || first.Len() == 0 {
+		return "", false, err
+	}
+	value = string(first.AppendText(nil, 0))
+	return value, table.IsOneLine(value, table.MaxWhereValue), nil
 }

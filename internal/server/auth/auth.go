@@ -121,15 +121,36 @@ func (id Identity) Scope(name table.Name) (table.Name, error) {
 
 // Series returns the producer that stands for one of this holder's series. A bound token's series
 // are its producer's own, as its keys are, so they use up none of that producer's numbers.
-func (id Identity) Series(name string) string {
-	switch {
-	case id.Producer != "":
-		return table.ProducerKey(id.Producer, name).Key
-	case !id.Where.IsZero(): // A digest is short and printable, whatever the value.
-		digest := sha256.Sum256([]byte(id.Where.Column + "\n" + id.Where.Value))
-		return table.ProducerKey("where-"+hex.EncodeToString(digest[:10]), name).Key
+func (id Identity) Series(name string) string { return InSpace(id.Space(), name) }
+
+// Space returns what sets the names of this holder's writes apart from others'. It is empty for a token without limits.
+func (id Identity) Space() string {
+	if id.Producer != "" || id.Where.IsZero() {
+		return id.Producer
 	}
-	return name
+	digest := sha256.Sum256([]byte(id.Where.Column + "\n" + id.Where.Value)) // It is short and printable, whatever the value.
+	return "where-" + hex.EncodeToString(digest[:10])
+}
+
+// InSpace returns the key that a name has in a Space.
+func InSpace(space, name string) string {
+	if space == "" {
+		return name
+	}
+	return table.ProducerKey(space, name).Key
+}
+
+// EarlierSpaces returns what a confined holder's Space was under the earlier names of its column in a table, the latest first.
+func (id Identity) EarlierSpaces(root *table.Root) (spaces []string) {
+	if id.Producer != "" || id.Where.IsZero() || len(root.Intake.Renamed) == 0 {
+		return nil
+	}
+	if i := root.Schema.Index(id.Where.Column); i >= 0 {
+		for _, id.Where.Column = range slices.Backward(root.Intake.EarlierNames(root.Schema[i].ID)) {
+			spaces = append(spaces, id.Space())
+		}
+	}
+	return spaces
 }
 
 // AdminToken is an Authorizer that knows one token, which may do everything.

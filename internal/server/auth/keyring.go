@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -72,6 +73,8 @@ type Keyring struct {
 	size    int              // of grants
 	asked   time.Time        // grants has every change that was made before this
 	named   int              // how many tokens of whole batches the last load has told OnRevoked of
+
+	confining atomic.Pointer[map[string]bool] // see ConfiningColumns
 
 	flightMu sync.Mutex
 	flight   *flight // the refresh that is running, or else the last one
@@ -296,6 +299,7 @@ func (k *Keyring) load(ctx context.Context, t time.Time) error {
 		}
 		batches[b.id()], changes.Batches[i].Record = b, nil // so that they are not all in memory twice
 	}
+	k.noteConfining(made, batches)
 
 	k.mu.Lock()
 	defer k.mu.Unlock()

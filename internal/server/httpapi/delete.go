@@ -52,13 +52,13 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 	// (journal/r7-undoing-in-keyed-tables.md).
 	removeKeys := p.flag("remove_keys")
 	keepCopies := p.flag(keepCopiesParameter)
-	name, _, err := h.scopedName(r)
+	named, err := h.scopedName(r)
 	switch {
 	case p.err != nil:
 		return p.err
 	case err != nil:
 		return err
-	case name.Kind == table.ByProducer:
+	case named.name.Kind == table.ByProducer:
 		return table.Invalidf("a delete is named by an Idempotency-Key, not by a producer")
 	}
 	release, err := h.deletes.Take(r.Context(), 1)
@@ -71,7 +71,7 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 		where = rejectConditions(where)
 	}
 	q := remove.Request{
-		Table: tbl, Generation: r.Header.Get(generationHeader), Content: content, Where: where, Name: name, RemoveKeys: removeKeys, KeepCopies: keepCopies,
+		Table: tbl, Generation: r.Header.Get(generationHeader), Content: content, Where: where, Name: named.name, RemoveKeys: removeKeys, KeepCopies: keepCopies,
 		Authorize: func() (string, error) { return h.tokenName(r) }, // The token may be revoked during a long search.
 	}
 	resend, err := h.readyDelete(r, &q)

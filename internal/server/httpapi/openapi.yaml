@@ -1217,7 +1217,7 @@ components:
         code:
           type: string
           enum:
-            [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
+            [invalid_request, incomplete_body, unauthorized, forbidden, row_forbidden, other_token, table_not_found, not_found,
              method_not_allowed, table_exists, column_exists, column_not_found, table_altered, catalog_full,
              body_too_large, unsupported_media_type, needs_http_1_1, too_late, key_forgotten, revocation_not_noted, overtaken, later_row, table_erased, generation_required, copies_remain,
              key_reused, version_expired, token_not_found, token_exists, topic_not_found, overloaded, quota_exceeded, unavailable, outcome_unknown]
@@ -1227,6 +1227,8 @@ components:
             column_not_found: The table does not have the column that the path names.
             unauthorized: The token is missing, wrong, expired or revoked.
             forbidden: The token lacks the right for this request.
+            row_forbidden: A row is outside the token's `where`, or is a bad row that such a token can't divert. Correct it. The token may write other rows.
+            other_token: A token with another producer or `where` has begun this series. Finish it with a token like that one.
             catalog_full: The catalog has no room for more tables, columns or tokens. A write of rows never gets this.
             table_not_found: Create the table, or correct its name.
             token_not_found: No token has this name.

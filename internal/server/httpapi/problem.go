@@ -49,6 +49,7 @@ var problemKinds = []problemKind{
 	{table.ErrTooLate, http.StatusServiceUnavailable, "too_late", lateAdvice},
 	{table.ErrUnavailable, http.StatusServiceUnavailable, "unavailable", "wait, or try another node"},
 	{table.ErrCopiesRemain, http.StatusConflict, "copies_remain", ""},
+	{table.ErrRowOutside, http.StatusForbidden, "row_forbidden", ""},
 	{table.ErrOutsideWhere, http.StatusForbidden, "forbidden", ""},
 	{errOtherColumns, http.StatusConflict, "table_altered", "repeat the next of the lost changes to the table, and send it again"},
 	{table.ErrInvalid, http.StatusBadRequest, "invalid_request", ""},
@@ -69,6 +70,7 @@ var problemKinds = []problemKind{
 	{scan.ErrAltered, http.StatusConflict, "table_altered", "GET the table to see what it is now"},
 	{write.ErrWhichTable, http.StatusConflict, "table_altered", "say which table you mean with the header Turntable-Generation, which every read and description gives (the command line has --generation)"},
 	{errLaterRow, http.StatusConflict, "later_row", "if it has other keys, send their rows under a new name"},
+	{errOtherToken, http.StatusConflict, "other_token", "finish it with a token that has the same producer and where as that one"},
 	{errNoGeneration, http.StatusPreconditionRequired, "generation_required", ""},
 	{table.ErrOvertaken, http.StatusConflict, "overtaken", "look at what has the name now"},
 	{alter.ErrColumnExists, http.StatusConflict, "column_exists", "GET the table to see its columns"},
@@ -153,20 +155,35 @@ func (h *handler) fail(w http.ResponseWriter, r *http.Request, err error) {
 	}
 	if r.ContentLength < 0 || r.ContentLength > mediumBody {
 		w.Header().Set("Connection", "close")
-		defer linger(w, r, 4*h.MaxBody)
+		defer linger(w, r, 4*h.MaxBody, h.isWorthWaitingFor(r, kind))
 	}
 	sendJSON(w, kind.status, problemType, p)
 }
 
-// lingerTime is how long the rest of a refused body is read and dropped.
+// lingerTime is how long the rest of a refused body is read and dropped, or else each slowestBody of it.
 const lingerTime = 2 * time.Second
+
+// isWorthWaitingFor reports whether a client may take as long for a refused body as for one that is wanted.
+// It may if it has a token, and every other attempt would get the same refusal, which it might then never read.
+func (h *handler) isWorthWaitingFor(r *http.Request, kind problemKind) bool {
+	if kind.status >= http.StatusInternalServerError || kind.status == http.StatusTooManyRequests || errors.Is(kind.err, errIncomplete) {
+		return false
+	}
+	_, err := h.Auth.Identify(bearer(r))
+	return err == nil
+}
 
 // linger sends the answer now, and then drops what is still coming of the body. Many
 // clients read nothing until they have sent everything, and closing on them would turn a
 // clear refusal into a broken pipe, whose outcome they must take as unknown.
-func linger(w http.ResponseWriter, r *http.Request, most int64) {
-	c := http.NewResponseController(w)
-	if errors.Join(c.SetReadDeadline(time.Now().Add(lingerTime)), c.Flush()) == nil {
-		_, _ = io.CopyN(io.Discard, r.Body, most)
+func linger(w http.ResponseWriter, r *http.Request, most int64, patient bool) {
+	c, step := http.NewResponseController(w), most
+	if patient {
+		step = slowestBody
+	}
+	for err := c.Flush(); err == nil && most > 0; most -= step {
+		if err = c.SetReadDeadline(time.Now().Add(lingerTime)); err == nil {
+			_, err = io.CopyN(io.Discard, r.Body, step)
+		}
 	}
 }

@@ -23,6 +23,7 @@ type Tokens interface {
 	ListAfter(ctx context.Context, after string, step int) iter.Seq2[auth.Token, error]
 	RevokeAndTrace(ctx context.Context, by, name string, all bool) (made []string, err error)
 	MadeBy(name string) []string
+	ConfiningColumns() map[string]bool
 }
 
 // unlimited keeps a token that is limited to some tables from a route that concerns them all.

@@ -176,7 +176,7 @@ func (h *handler) start(in *bundled) (err error) {
 	if err := h.Auth.Authorize(client.Token, auth.Append|auth.OwnRows, client.Table); err != nil {
 		return err
 	}
-	if in.name, in.where, err = h.scope(client.Token, in.given); err != nil {
+	if in.naming, err = h.scope(client.Token, in.given); err != nil {
 		return err
 	}
 	if err := h.admitInTurn(in); err != nil {
