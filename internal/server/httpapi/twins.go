@@ -29,7 +29,7 @@ type naming struct {
 	name  table.Name
 	where table.Where // the token's
 	// space is the one in which name is, and key is the name's key without that. bound says that it is a producer's.
-	space, key string
+	space, key   string
 	bound        bool
 	beginsSeries bool
 }

@@ -23,7 +23,7 @@ def case():
     for n, nth in enumerate([1, 2, 3, 4, 5, 6] * 3):  # They are read side by side.
         table, reads, store.alter = f"scans_{n}", itertools.count(1), lambda _, body: body
 
-        def alter(_, body):
+        def alter(_, body, reads=reads, nth=nth):
             name = re.match(rb'{"producer":"load-[a-f]*[0-9]', body)
             if not name or next(reads) != nth or os.environ.get("CONTROL"):
                 return body
