@@ -103,13 +103,19 @@ func TestTheManualUndoesABadDeployInAKeyedTable(t *testing.T) {
 			if out, err := d.command("", "delete", d.table, "--where", "_turntable_writer=york", "--yes"); err == nil || !strings.Contains(out, "undoes no write") {
 				t.Errorf("a delete by the writer: %v: %s", err, out)
 			}
-			changes := append(d.times, "811", fmt.Sprint(before), "--newest-by at", newestBy) //nolint:gocritic // d.times is not used again
-			if newestBy != "" {
-				changes = append(changes, "turntable load", d.recipe("reference/tables.md", "without tombstones")+"turntable load")
+			changes := append(d.times, "811", fmt.Sprint(before)) //nolint:gocritic // d.times is not used again
+			if newestBy != "" { // The table remembers the removal of P3, so the undo stops. The manual's way out is to send that row oneself.
+				spoilt := d.statuses(d.table, client.Query{})
+				if out, err := d.try("after a bad deploy, with a key", changes...); err == nil || !strings.Contains(out, "never forgets") {
+					t.Errorf("the undo of a removal: %v: %s", err, out)
+				}
+				d.expectStatuses(d.table, client.Query{}, spoilt)
+				d.write(d.leeds, "P3,2021,sent")
+				changes = append(changes, "=york", "=york 'parcel!=P3'")
 			}
 			d.mend("after a bad deploy, with a key", changes...)
 			want := map[string]string{"P1": "sent", "P2": "delivered", "P3": "sent", "P5": "loaded", "P6": "delivered", "P9": "found"}
-			d.expectStatuses("mended", client.Query{}, want)
+			d.expectStatuses(d.table, client.Query{}, want)
 		})
 	}
 }

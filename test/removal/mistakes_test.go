@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -43,24 +44,27 @@ func TestTheHistorySaysWhoAsked(t *testing.T) {
 	}
 }
 
-// recipe returns the commands that a page of the manual gives after a comment.
-func (s *site) recipe(page, comment string) string {
-	_, script, found := strings.Cut(string(must(os.ReadFile("../../docs/"+page))), "# "+comment+"\n")
+// try runs the commands that docs/tables.md gives after a comment, with these numbers in place of its own.
+func (s *site) try(comment string, oldAndNew ...string) (output string, _ error) {
+	_, script, found := strings.Cut(string(must(os.ReadFile("../../docs/tables.md"))), "# "+comment+"\n")
 	if !found {
-		s.t.Fatalf("%s has no recipe %q", page, comment)
+		s.t.Fatalf("the manual has no recipe %q", comment)
 	}
 	script, _, _ = strings.Cut(script, "```")
-	return script
+	dir := s.t.TempDir()
+	must(0, os.Symlink(cluster.Binary(s.t), filepath.Join(dir, "turntable")))
+	must(0, os.WriteFile(filepath.Join(dir, "mend.py"), must(os.ReadFile("../../docs/mend.py")), 0o600))
+	cmd := exec.CommandContext(s.t.Context(), "sh", "-ec", strings.NewReplacer(oldAndNew...).Replace(script))
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), "PATH="+dir+":"+os.Getenv("PATH"), "TURNTABLE_DIR="+s.dir)
+	cmd.Stdin = strings.NewReader("y\n")
+	out, err := cmd.CombinedOutput()
+	return string(out), err
 }
 
-// mend runs the commands that docs/tables.md gives after a comment, with these numbers in place of its own.
+// mend is try for commands that must succeed.
 func (s *site) mend(comment string, oldAndNew ...string) {
-	script := s.recipe("tables.md", comment)
-	cmd := exec.CommandContext(s.t.Context(), "sh", "-ec", `turntable() { "$BINARY" "$@"; }`+"\n"+strings.NewReplacer(oldAndNew...).Replace(script))
-	cmd.Dir, cmd.Env = s.t.TempDir(), append(os.Environ(), "BINARY="+cluster.Binary(s.t), "TURNTABLE_DIR="+s.dir)
-	cmd.Stdin = strings.NewReader("y\n")
-	if out, err := cmd.CombinedOutput(); err != nil {
-		s.t.Fatalf("%s: %v: %s", script, err, out)
+	if out, err := s.try(comment, oldAndNew...); err != nil {
+		s.t.Fatalf("%s: %v: %s", comment, err, out)
 	}
 }
 
