@@ -27,6 +27,7 @@ JAVA = ["java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:-UsePerfData
 # What the scripts in Kafka's bin/ run.
 SCRIPTS = {
     "kafka-topics.sh": "org.apache.kafka.tools.TopicCommand", "kafka-configs.sh": "kafka.admin.ConfigCommand",
+    "kafka-consumer-groups.sh": "org.apache.kafka.tools.consumer.group.ConsumerGroupCommand",
     "kafka-delete-records.sh": "org.apache.kafka.tools.DeleteRecordsCommand", "kafka-get-offsets.sh": "org.apache.kafka.tools.GetOffsetShell",
     "kafka-console-consumer.sh": "org.apache.kafka.tools.consumer.ConsoleConsumer", "kafka-console-producer.sh": "org.apache.kafka.tools.ConsoleProducer",
     "connect-distributed.sh": "org.apache.kafka.connect.cli.ConnectDistributed", "connect-mirror-maker.sh": "org.apache.kafka.connect.mirror.MirrorMaker",
@@ -306,10 +307,10 @@ def test_the_page_on_moving_from_kafka(tmp_path):
     choose, topics = random.Random(2), {"depot.scans": 24, "depot.addresses": 3}
 
     with Apache(tmp_path / "kafka") as kafka, Turntable(tmp_path / "turntable") as ours:
-        def run(step):
+        def run(step, check=True):
             env = {"PATH": f"{tmp_path}:{BINARY.parent}:{os.environ['PATH']}", "KAFKA": kafka.address(), "TURNTABLE": ours.address(),
                    "TURNTABLE_TOKEN": ours.cluster.token, "TURNTABLE_URL": ",".join(node["url"] for node in ours.cluster.nodes)}
-            return subprocess.run(["bash", "-ec", step], cwd=tmp_path, env=os.environ | env, stdout=subprocess.PIPE, text=True, timeout=200, check=True).stdout
+            return subprocess.run(["bash", "-ec", step], cwd=tmp_path, env=os.environ | env, stdout=subprocess.PIPE, text=True, timeout=200, check=check).stdout
 
         def fill(n):
             for topic, partitions in topics.items():
@@ -342,7 +343,8 @@ def test_the_page_on_moving_from_kafka(tmp_path):
             commit("billing", 0)
             commit("audit", 20)
             settle(lambda: run(compare), is_whole)
-            settle(lambda: run(check), lambda groups: re.search(r"^billing .* 24 +0$", groups, re.MULTILINE) and re.search(r"^audit .* 24 ", groups, re.MULTILINE))
+            settle(lambda: run(check, False), lambda said: said == "The two sides agree.\n")
+            settle(lambda: run("turntable consumers"), lambda groups: re.search(r"^billing .* 24 +0$", groups, re.MULTILINE) and re.search(r"^audit .* 24 ", groups, re.MULTILINE))
             log = (tmp_path / "mirror.log").read_text()
         finally:
             run(stop)
@@ -351,6 +353,11 @@ def test_the_page_on_moving_from_kafka(tmp_path):
         assert "Timeout" not in log, log
         for topic in topics:
             assert ours.read(topic) == kafka.read(topic)
+        commit("late", 0)
+        assert kafka.tool("kafka-configs.sh", "--alter", "--topic", "depot.scans", "--add-config", "retention.ms=999999999")[0] == 0
+        with pytest.raises(subprocess.CalledProcessError) as differing:
+            run(check)
+        assert {"topic depot.scans has retention.ms=999999999", "group late has a position in depot.scans 23"} < set(differing.value.stdout.splitlines())
         ours.produce("depot.scans", [{"value": "new", "partition": p} for p in range(24)])
         assert [[record[1] for record in records] for records in ours.read("depot.scans", "billing").values()] == [[b"new"]] * 24
         assert all(len(records) >= 21 for records in ours.read("depot.scans", "audit").values())

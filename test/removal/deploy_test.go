@@ -104,7 +104,7 @@ func TestTheManualUndoesABadDeployInAKeyedTable(t *testing.T) {
 				t.Errorf("a delete by the writer: %v: %s", err, out)
 			}
 			changes := append(d.times, "811", fmt.Sprint(before)) //nolint:gocritic // d.times is not used again
-			if newestBy != "" { // The table remembers the removal of P3, so the undo stops. The manual's way out is to send that row oneself.
+			if newestBy != "" {                                   // The table remembers the removal of P3, so the undo stops. The manual's way out is to send that row oneself.
 				spoilt := d.statuses(d.table, client.Query{})
 				if out, err := d.try("after a bad deploy, with a key", changes...); err == nil || !strings.Contains(out, "never forgets") {
 					t.Errorf("the undo of a removal: %v: %s", err, out)
