@@ -236,7 +236,7 @@ func (c *Client) LastSequence(ctx context.Context, table, producer string) (uint
 	return answer["last_sequence"], err
 }
 
-// Columns is Table for a token that may only append. It fills in only Name, Version, Columns, Rescue, EarlierNames, Inferred and Generation.
+// Columns is Table for a token that may only append. It fills in only Name, Version, Columns, Key, NewestBy, Rescue, EarlierNames, Inferred and Generation.
 func (c *Client) Columns(ctx context.Context, table string) (Table, error) {
 	return call[Table](ctx, c, http.MethodOptions, tablePath(table)+"/rows", nil)
 }

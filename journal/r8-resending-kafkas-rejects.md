@@ -16,9 +16,16 @@ In a keyed table that Kafka feeds, the command needs `--replace-later`. If that 
 Landing a reject with its partition and key would have kept the consumers, but HTTP has no way to say those, and the tombstone would still have been undone.
 One flag for both dangers would have let a user who accepts one run into the other.
 
-**Limits.** Only the rows that the table shows are asked. A token that may only append can't ask, and neither do the API and engines.
+**Limits.** A keyed table that shows no Kafka record, and has had none of late, passes. A token that may only append can't ask, and neither do the API and engines.
 
 **Tests.** The cases `resending-rejects-stops-a-keyed-tables-consumers-for-good`, `resending-a-reject-brings-back-a-key-that-a-tombstone-removed`,
 `resending-rejects-cuts-the-last-byte-off-an-avro-record` and `load-stops-a-keyed-tables-consumers-for-good`.
 
-**Cost.** Each `load` describes its table once more, and makes one or two reads of a keyed one.
+**Cost.** Each `load` asks for its table's columns once more, and reads one row of a keyed table. These are loads of one row into four million keys, on a busy machine:
+
+| the check | seconds |
+| --- | --- |
+| none | 0.06 to 0.11 |
+| a search of the shown rows for a Kafka record | 1.6 to 1.8 |
+| the first shown row, which still takes a look at all keys | 1.4 to 1.5 |
+| **one change of the last 32 versions,** or else the first shown row | 0.09 to 0.15 |

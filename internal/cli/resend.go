@@ -15,7 +15,6 @@ import (
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/cli/load"
 	"github.com/turntable-db/turntable/internal/format/framed"
-	"github.com/turntable-db/turntable/internal/table"
 )
 
 const (
@@ -160,7 +159,7 @@ func (s *screen) judge() {
 func (r *resender) save(ctx context.Context, after uint64, spool *os.File) error {
 	out := bufio.NewWriter(spool)
 	encoder, screened := json.NewEncoder(out), screen{resender: r}
-	columns := []string{"version", "token", "received_at", "error", "record", table.KafkaSchema[table.KafkaPartition].Name}
+	columns := []string{"version", "token", "received_at", "error", "record", partitionColumn}
 	for reject, err := range r.client.Rejects(ctx, r.table.Name, client.Query{After: after, Generation: r.table.Generation, Columns: columns}) {
 		if err == nil {
 			err = encoder.Encode(reject)
@@ -187,7 +186,7 @@ func (r *resender) checkKeyed(ctx context.Context) (err error) {
 	}
 	byKafka := r.sendsKafkas
 	if !byKafka {
-		byKafka, err = hasRow(ctx, r.client, r.table, true)
+		_, byKafka, err = firstRow(ctx, r.client, r.table, client.Query{Where: []string{partitionColumn + ".is_not.null"}})
 	}
 	if err == nil && byKafka && !r.opts.MixWithKafka {
 		err = checkIsMixed(ctx, r.client, r.table)
