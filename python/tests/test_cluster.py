@@ -155,7 +155,7 @@ def test_a_confined_token_has_only_its_own_rows(own_cluster):
     for rows in ({"depot": "leeds", "n": 9}, pa.table({"depot": ["york", "leeds"], "n": [9, 9]})):
         with pytest.raises(turntable.Refused) as refusal:
             york.append("scans", rows)
-        assert refusal.value.code == "forbidden"
+        assert refusal.value.code == "row_forbidden"
     assert reader.read("scans")["n"].to_pylist() == [1, 2]
     assert next(reader.follow("scans"))["n"] == 1
     assert db.read("scans")["n"].to_pylist() == [0, 1, 2]

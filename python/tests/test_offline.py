@@ -241,3 +241,36 @@ def test_a_landed_batch_also_lands_in_a_table_that_takes_the_name(site):
     site.device.token = site.new_token("renewed")
     assert site.device.send(site.urls) == "done"
     assert site.parcels("former") == site.parcels() == ["P1"]
+
+
+def test_a_batch_lands_once_under_any_token_and_anothers_row_is_set_aside(site):
+    plain, confined = site.device.token, site.db.create_token("heavy", "append", where={"column": "grams", "value": "80"})
+    for url in site.urls:  # Each node hears of it.
+        with pytest.raises(turntable.Refused):
+            turntable.Client(url, confined).tables()
+    for parcel, first, second in ("P1", plain, confined), ("P2", confined, plain):
+        site.device.token = first
+        site.device.add(scans(parcel))
+        site.kill_the_device_once_a_batch_has_landed()
+        site.device.token = second
+        assert site.device.send(site.urls) == "done"
+    site.device.token = confined
+    site.device.add([{"parcel": "P3", "grams": 81}], scans("P4"))
+    assert site.device.send(site.urls) == "done"
+    assert site.parcels() == ["P1", "P2", "P4"]
+    assert site.device.batches().keys() == {3}
+
+
+def test_a_batch_that_a_proxy_finds_too_large_is_set_aside(tmp_path):
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_error(413)
+
+    device = Device(tmp_path / "device", "token")
+    device.add(scans("P1"))
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        ended = device.send([f"http://127.0.0.1:{server.server_port}"])
+        server.shutdown()
+    assert ended == "done" and "413" in device.batches()[1]

@@ -22,6 +22,7 @@ type visit struct {
 	Producer string `json:"producer"`
 	As       string `json:"as,omitempty"`
 	Host     string `json:"host"`
+	// Location is the file's masked path. Notes of 57518ada have the path itself.
 	Location string `json:"location,omitempty"`
 	Modified int64  `json:"modified,omitempty"`
 	// Look is what Producer would be without --new and --same-file. Notes of 52f489f5 lack it, and Digest and End too.
@@ -87,7 +88,7 @@ const (
 
 // startWatch comes before an input's first write, which b is.
 func (r *run) startWatch(ctx context.Context, in *input, b batch) (*watch, error) {
-	w := &watch{run: r, in: in, now: visit{Producer: r.names.of(in), As: r.As, Location: in.location, LossEpoch: lossEpoch(r.table.Generation)}}
+	w := &watch{run: r, in: in, now: visit{Producer: r.names.of(in), As: r.As, Location: masked(in.location), LossEpoch: lossEpoch(r.table.Generation)}}
 	w.now.Host, _ = os.Hostname() // Machines without one pass for the same.
 	w.now.Look = w.now.Producer
 	w.name.key = fmt.Sprintf("name %q %q", filepath.Base(in.name), partitionsOf(in.location))
@@ -155,7 +156,7 @@ func (w *watch) identify(ctx context.Context, taken bool) error {
 		return errors.New("an earlier load stopped part-way in an input of this name, which started differently or was elsewhere, but had mostly the same rows. " + stoppedAdvice)
 	}
 	// Whoever names two files in one command means both.
-	if mayRepeat(w.start) && withoutPlace(w.start.look()) != withoutPlace(w.now.Look) && !w.names.has(w.start.Location, w.in) {
+	if mayRepeat(w.start) && withoutPlace(w.start.look()) != withoutPlace(w.now.Look) && !w.names.has(w.pathOf(w.start.visit), w.in) {
 		return errors.New("an input of this name was loaded before, whose first row had the same values in another spelling. " + asAdvice)
 	}
 	return w.checkUnnoted(ctx)
@@ -196,7 +197,7 @@ func (w *watch) answered(ctx context.Context, b batch, duplicate, landedBefore, 
 }
 
 func (w *watch) mistakenFor(owner visit) error {
-	where := owner.Location
+	where := w.pathOf(owner)
 	if owner.Damaged {
 		where = "a file whose note is damaged"
 	} else if owner.Host != w.now.Host {
@@ -208,18 +209,18 @@ func (w *watch) mistakenFor(owner visit) error {
 
 // isFrom reports whether the input is the file of an earlier visit, under another path or moved. A move keeps the time of the last change.
 func (w *watch) isFrom(v visit) bool {
-	there, err := os.Stat(v.Location)
+	there, err := os.Stat(w.pathOf(v))
 	if v.Host != w.now.Host || errors.Is(err, fs.ErrNotExist) {
 		return w.now.Modified == v.Modified
 	}
 	madeWay := err == nil && there.ModTime().UnixNano() != v.Modified && w.now.Modified == v.Modified
-	return v.Location == w.now.Location || madeWay || err == nil && os.SameFile(there, w.in.info)
+	return w.pathOf(v) == w.in.location || madeWay || err == nil && os.SameFile(there, w.in.info)
 }
 
 // takesOver reports whether the input may finish a long load that has stopped elsewhere, as in a container that is gone.
 // If it is another file after all, nothing is lost: the other load has not succeeded, and is refused from now on.
 func (w *watch) takesOver(owner visit, first batch) bool {
-	_, err := os.Stat(owner.Location)
+	_, err := os.Stat(w.pathOf(owner))
 	return !owner.Finished && !owner.Damaged && (owner.Host != w.now.Host || errors.Is(err, fs.ErrNotExist)) && !w.in.isAll(first)
 }
 

@@ -124,6 +124,13 @@ func (h *handler) checkTwins(in *incoming, twins []twin) (answered bool, err err
 			return false, err
 		}
 		for _, b := range begun {
+			if later, ok := in.laterFrameOf(b.FrameOf); ok {
+				if taken, err := h.taken(&in.prepared, later); err != nil {
+					return false, err
+				} else if taken {
+					return true, h.recall(in, table.ErrNameReused)
+				}
+			}
 			if twoDepots := b.Bound && in.bound; !twoDepots {
 				twins = in.with(twins, twin{space: b.Space})
 			}
@@ -145,7 +152,7 @@ func (h *handler) checkTwins(in *incoming, twins []twin) (answered bool, err err
 			return true, h.countRepeat(in, write.Earlier{Table: w.Table, TableName: w.TableName, Version: version})
 		}
 	}
-	if in.beginsSeries && in.space != "" {
+	if in.beginsSeries {
 		err = h.noteBeginner(in, begun)
 	}
 	return false, err
@@ -154,7 +161,7 @@ func (h *handler) checkTwins(in *incoming, twins []twin) (answered bool, err err
 // lookFor returns the version in which w has landed under a twin's name. If that is 0, taken says that another body there stops it.
 func (h *handler) lookFor(w *write.Write, t twin) (version uint64, taken bool, err error) {
 	if t.anyBody {
-		if taken, err = h.Writes.Taken(&table.Snapshot{ID: w.Table, Root: table.Root{Generation: w.Generation}}, w.Name); !taken || err != nil {
+		if taken, err = h.taken(w, w.Name); !taken || err != nil {
 			return 0, false, err
 		}
 	}
@@ -169,18 +176,30 @@ func (h *handler) lookFor(w *write.Write, t twin) (version uint64, taken bool, e
 	return version, taken || version != 0, nil
 }
 
+func (h *handler) taken(in *write.Write, name table.Name) (bool, error) {
+	return h.Writes.Taken(&table.Snapshot{ID: in.Table, Root: table.Root{Generation: in.Generation}}, name)
+}
+
 // beginner is a space in which a series of some name may have begun. A series is a whole job, so it can afford a note in the store
 // for that. The note also finds a bound token's series, which its rows do not show, and one whose token has long gone.
 type beginner struct {
 	Space string `json:"space"`
 	Bound bool   `json:"bound,omitempty"`
+	// FrameOf is the producer of a frame in its later form. See frames.go.
+	FrameOf string `json:"frame_of,omitempty"`
 }
 
 // maxBeginners bounds that note. It keeps the latest.
 const maxBeginners = 16
 
 // beginnersKey is no client's note, since a name and a space never begin with a line end.
-func beginnersKey(in *incoming) string { return table.LoadNoteKey(in.prepared.Table, "\n"+in.key) }
+func beginnersKey(in *incoming) string {
+	series := in.key
+	if _, earlier, ok := in.asLaterFrame(); ok {
+		series = earlier
+	}
+	return table.LoadNoteKey(in.prepared.Table, "\n"+series)
+}
 
 func (h *handler) beginners(in *incoming) (begun []beginner, _ error) {
 	err := h.useNotes(in.ctx, func(ctx context.Context) error {
@@ -196,8 +215,11 @@ func (h *handler) beginners(in *incoming) (begun []beginner, _ error) {
 }
 
 func (h *handler) noteBeginner(in *incoming, begun []beginner) error {
-	own := beginner{in.space, in.bound}
-	if slices.Contains(begun, own) {
+	own := beginner{Space: in.space, Bound: in.bound}
+	if producer, _, ok := in.asLaterFrame(); ok {
+		own.FrameOf = producer
+	}
+	if own == (beginner{}) || slices.Contains(begun, own) { // The plain space is always looked in.
 		return nil
 	}
 	note, _ := json.Marshal(append(begun[max(len(begun)+1-maxBeginners, 0):], own)) // only strings and booleans
