@@ -51,9 +51,13 @@ type connect struct {
 
 // newConnect gets its id at once, with a batch that changes nothing.
 func (s *site) newConnect() *connect {
-	c := &connect{s, producer.Batch{Topic: cmp.Or(s.topic, "events"), ID: -1}}
+	c := s.connectWithoutID()
 	c.send("")
 	return c
+}
+
+func (s *site) connectWithoutID() *connect {
+	return &connect{s, producer.Batch{Topic: cmp.Or(s.topic, "events"), ID: -1}}
 }
 
 // offer produces events without Kafka keys, in one batch.

@@ -72,6 +72,7 @@ type connectSchema struct {
 	Items      *connectSchema    `json:"items"`
 	Values     *connectSchema    `json:"values"`
 	Parameters map[string]string `json:"parameters"`
+	Optional   bool              `json:"optional"`
 	Default    json.RawMessage   `json:"default"`
 
 	is      connectType // in place of Name

@@ -112,6 +112,7 @@ type envelope struct {
 	before, after sentRow
 	source        members
 	schema        uint64 // a digest of its text, or of its id
+	at            Position
 }
 
 func (v *envelope) hasField(name string) bool {
@@ -177,7 +178,7 @@ func (e *Events) envelopeIn(t *tape, value []byte) (*envelope, error) {
 	if _, framed := ID(value); framed {
 		described = value[:frameSize]
 	}
-	return &envelope{inner.Op, schema.field("before").row(inner.Before), schema.field("after").row(inner.After), inner.Source, maphash.Bytes(seed, described)}, nil
+	return &envelope{inner.Op, schema.field("before").row(inner.Before), schema.field("after").row(inner.After), inner.Source, maphash.Bytes(seed, described), Position{}}, nil
 }
 
 // lastSchema spares the parsing of schemas, since nearly all records of a batch carry the same.

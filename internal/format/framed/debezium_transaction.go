@@ -22,6 +22,7 @@ type Transaction struct {
 
 type createdRow struct {
 	rowDigest
+	created  Position
 	position uint64 // of its last event
 	shared   bool   // its key has had another row's event
 }
@@ -38,7 +39,7 @@ var errSharedKey = table.Invalidf(`an event's "before" is not the row that its t
 	"make the source's primary key NOT DEFERRABLE, %s", sendWholeRows)
 
 // Size is about how many bytes it takes. It is 0 if it has no rows.
-func (t *Transaction) Size() int64 { return 64 * int64(len(t.rows)) }
+func (t *Transaction) Size() int64 { return 80 * int64(len(t.rows)) }
 
 // carried returns a copy for the next batch. Any of the rows will do to notice that many are replaced.
 func (t *Transaction) carried() Transaction {
@@ -47,10 +48,10 @@ func (t *Transaction) carried() Transaction {
 	return next
 }
 
-// follow takes the next event, and its row as it has been spelt.
-func (t *Transaction) follow(sent *envelope, isKey func(string) bool, row members) error {
+// follow takes the next event, and its row as it has been spelt. For a delete it returns where the transaction has created that key, if it has.
+func (t *Transaction) follow(sent *envelope, isKey func(string) bool, row members) (created Position, _ error) {
 	if !sent.isFromPostgres() || sent.op == opRead || !sent.source.has(sourceTransaction) {
-		return nil
+		return created, nil
 	}
 	if id := sent.source[sourceTransaction]; string(id) != t.id || sent.schema != t.schema || sent.op == opTruncate {
 		*t = Transaction{string(id), sent.schema, map[uint64]createdRow{}}
@@ -63,19 +64,19 @@ func (t *Transaction) follow(sent *envelope, isKey func(string) bool, row member
 	last, isCreated := t.rows[at]
 	delete(t.rows, at)
 	if isRepeat := position != 0 && position <= last.position; sent.op == opCreate {
-		t.rows[at] = createdRow{rowDigest: sent.after.digest(), position: position}
-		return nil
+		t.rows[at] = createdRow{rowDigest: sent.after.digest(), created: sent.at, position: position}
+		return created, nil
 	} else if !isCreated || isRepeat {
-		return nil
+		return created, nil
 	}
 	before := sent.before.digest()
 	shared := last.shared || before.names == last.names && before.values != last.values
 	if sent.op == opUpdate {
-		t.rows[at] = createdRow{sent.after.digest(), position, shared}
+		t.rows[at] = createdRow{sent.after.digest(), last.created, position, shared}
 	} else if shared {
-		return errSharedKey
+		return created, errSharedKey
 	}
-	return nil
+	return last.created, nil
 }
 
 func (r sentRow) digest() (d rowDigest) {

@@ -15,6 +15,7 @@ import (
 //	a timestamp's       its nanoseconds
 //	BranchNotes         the branches of Avro's unions, in a form that package framed knows
 //	TombstoneNote       0, if the record had no value
+//	PositionNote        where Debezium's event is in its source's log, in a form that package framed knows
 //	the rescue column's for each rescued field whose own name has a dot: its position there, and the length of that name
 //	the headers'        if one of their keys is not UTF-8: all the keys, each after its length, in numbers of eight bytes
 
@@ -23,6 +24,9 @@ const BranchNotes table.FieldID = 0
 
 // TombstoneNote is the id of a column that has no other notes.
 var TombstoneNote = table.KafkaSchema[table.KafkaKey].ID
+
+// PositionNote is another such id.
+var PositionNote = table.KafkaSchema[table.KafkaTimestamp].ID
 
 // TrustNotes says that every node reads all of them. It comes after KeepKafka.
 func (r *Records) TrustNotes() { r.source.trustsNotes = true }

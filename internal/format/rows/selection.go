@@ -42,6 +42,11 @@ func NewKafkaSelection(s table.Schema, columns []string) (*Selection, error) {
 	return newSelection(s, table.KafkaSchema, nil, columns)
 }
 
+// NewNotesSelection is NewKafkaSelection with conditions.
+func NewNotesSelection(s table.Schema, where, columns []string, unshown ...string) (*Selection, error) {
+	return newSelection(s, table.KafkaSchema, where, columns, unshown...)
+}
+
 func newSelection(s, kafka table.Schema, where, columns []string, unshown ...string) (*Selection, error) {
 	if len(where) > maxConditions {
 		return nil, table.Invalidf("a read may have %d conditions, not %d", maxConditions, len(where))

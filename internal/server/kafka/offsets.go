@@ -8,6 +8,7 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/read/consume"
+	"github.com/turntable-db/turntable/internal/server/kafka/breach"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 )
@@ -22,6 +23,9 @@ type prepared struct {
 	topic string
 	jumps table.Jumps
 	shift int64
+	// These are for Debezium's events.
+	source  table.Source
+	doubted *breach.Batch
 }
 
 // offsetOf returns that of a batch's first record. The holder says where a new write has landed. A repeat's first try is looked up

@@ -12,6 +12,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/framed"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/server/kafka/breach"
 	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
@@ -71,7 +72,8 @@ type parsing struct {
 	jumps     table.Jumps
 	shift     int64
 	name      table.Name
-	source    table.Source // of its rows, if they are Debezium's events
+	source    table.Source  // of its rows, if they are Debezium's events
+	doubted   *breach.Batch // if they must be compared with the table's rows
 	// makesDo says that the table can't evolve now, or not for this token, so the records that it does not fit become rejects.
 	makesDo bool
 	// rejectsMiskeyed says that a record whose key names another row can neither land nor be refused.
@@ -102,6 +104,7 @@ func (c *conn) prepare(topic string, partition int32, name table.Name, records *
 		w.Write, err = p.fit()
 	}
 	w.Digest, w.jumps, w.shift = c.digestOf(p.list, records), p.jumps, p.shift
+	w.source, w.doubted = p.source, p.doubted
 	return w, err
 }
 

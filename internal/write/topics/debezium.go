@@ -71,6 +71,17 @@ func (s *Service) checkEnvelope(ctx context.Context, t Topic) error {
 var errOutlived = table.Invalidf("a producer that started later has sent events to this topic, and this one's would lose to them: " +
 	"stop any other Connect that sends there, and restart this one")
 
+// CheckProducer asks the catalog whether a later producer has replaced one.
+func (s *Service) CheckProducer(ctx context.Context, name string, producer table.Source) error {
+	all, err := s.read(ctx)
+	if err != nil {
+		return err
+	} else if t := all.ByName[name]; t.Envelope == Debezium && producer.Precedes(table.Source(t.Producer)) {
+		return errOutlived
+	}
+	return nil
+}
+
 // NoteProducer comes before a batch of events is written, and after RouteAt. It refuses a producer that a later one has replaced.
 // If that one is dead, its events would lose anyway. But if it has outlived the other, it must learn that they no longer count.
 func (s *Service) NoteProducer(ctx context.Context, name string, producer table.Source) error {

@@ -1,4 +1,3 @@
-# fails: Connect runs, and the tables lack the keys \{'equal': \[2, 3\], 'twin': \[1\]\}
 """docs/kafka.md forbids a deferrable primary key, and nodes refuse what shows one. These two histories have the same events as others with an ordinary key:
 a shift of rows that differ only in their keys, and a second row of a key that is inserted and deleted again. This needs Debian's postgresql and .venv-connect."""
 from _specs_debezium import Postgres, connect, expect_equal, has_stopped, mirror
