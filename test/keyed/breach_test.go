@@ -70,7 +70,9 @@ func TestADeleteWhoseBeforeLacksItsRowsLargeValueIsRefused(t *testing.T) {
 	for _, column := range []string{`"name": "xs", "type": "json"`, `"name": "xs", "type": "list<double>"`, `"name": "rest", "type": "json"`} {
 		s := startEvents(t, `{"key": ["id"], "columns": [{"name": "id", "type": "long", "required": true}, {"name": "at", "type": "string"}, {`+column+`}]}`)
 		s.caller.Expect(t, http.StatusOK, http.MethodPut, "/v1/topics/events", `{"table": "t", "envelope": "debezium", "evolve": true}`)
-		row := func(id int, xs string) string { return fmt.Sprintf(`{"id":%d,"at":"an unknown stand-in","xs":%s}`, id, xs) }
+		row := func(id int, xs string) string {
+			return fmt.Sprintf(`{"id":%d,"at":"an unknown stand-in","xs":%s}`, id, xs)
+		}
 		sound := []string{logged("c", 2, 20, row(2, large)), logged("u", 3, 30, row(2, "null")), logged("d", 4, 40, row(2, "null")), logged("c", 5, 50, row(2, large))}
 		s.must(s.newConnect().offerInBatches(1, append([]string{logged("r", 1, 10, row(1, large))}, sound...)))
 		s.must(s.newConnect().offerInBatches(1, sound[2:]))
@@ -91,4 +93,41 @@ func TestASnapshotThatIsOlderThanAnotherProducersEventIsRefused(t *testing.T) {
 	s.must(offerFirst(logged("r", 4, 10, order(1, "a blocking snapshot has an old position"))))
 	s.must(offerFirst(logged("u", 5, 50, order(1, "sent"))))
 	s.must(offerFirst(logged("r", 1, 60, order(1, "a clock has been set back"))))
+}
+
+// described is a creation whose schema has these fields in this order. Each has the value of its place.
+func described(lsn int, fields ...string) string {
+	schema, row := `{"field":"id","type":"int64"}`, fmt.Sprintf(`"id":%d`, lsn)
+	for i, name := range fields {
+		schema, row = schema+fmt.Sprintf(`,{"field":%q,"type":"int64"}`, name), row+fmt.Sprintf(`,%q:%d`, name, i+1)
+	}
+	return fmt.Sprintf(`{"schema":{"fields":[{"field":"after","type":"struct","fields":[%s]}]},"payload":%s}`, schema, logged("c", lsn, lsn, "{"+row+"}"))
+}
+
+const twoLongs = `{"key": ["id"], "columns": [{"name": "id", "type": "long", "required": true}, {"name": "a", "type": "long"}, {"name": "b", "type": "long"}]}`
+
+func TestEventsOnBothSidesOfAMigrationGetTheirOwnColumnsInOneBatch(t *testing.T) {
+	t.Parallel()
+	s := startEvents(t, twoLongs)
+	c, batch := s.newConnect(), []string{described(1, "a", "b"), described(2, "old", "b", "a")}
+	s.expectWait(c.offer(batch...), `"a" to another column`)
+	s.call(http.MethodPatch, "/columns/a", `{"name": "old"}`)
+	s.expectWait(c.offer(batch...), `no column "a"`)
+	s.call(http.MethodPost, "/columns", `{"name": "a", "type": "long"}`)
+	c.send(batch...)
+	s.expect("", `{"id":1,"old":1,"b":2,"a":null}`, `{"id":2,"old":1,"b":2,"a":3}`)
+}
+
+func TestEventsWaitWhenTheSourceSwapsTwoNamesButNotWhenTheyAreRepeated(t *testing.T) {
+	t.Parallel()
+	s := startEvents(t, twoLongs)
+	c := s.newConnect()
+	c.send(described(1, "a", "b"))
+	for _, rename := range [][2]string{{"a", "x"}, {"b", "a"}, {"x", "b"}} {
+		s.expectWait(c.offer(described(2, "b", "a")), "events wait")
+		s.call(http.MethodPatch, "/columns/"+rename[0], fmt.Sprintf(`{"name": %q}`, rename[1]))
+	}
+	c.send(described(2, "b", "a"), described(3, "a"))
+	c.send(described(2, "b", "a"), described(3, "a"))
+	s.expect("", `{"id":1,"b":1,"a":2}`, `{"id":2,"b":1,"a":2}`, `{"id":3,"b":null,"a":1}`)
 }

@@ -77,6 +77,7 @@ type connectSchema struct {
 
 	is      connectType // in place of Name
 	byField map[string]*connectSchema
+	place   int32 // among its struct's Fields, from 1 on
 }
 
 func (s *connectSchema) field(name string) *connectSchema {
@@ -85,8 +86,8 @@ func (s *connectSchema) field(name string) *connectSchema {
 	}
 	if s.byField == nil && len(s.Fields) > 0 {
 		s.byField = map[string]*connectSchema{}
-		for _, f := range slices.DeleteFunc(s.Fields, func(f *connectSchema) bool { return f == nil }) {
-			s.byField[f.Field] = f
+		for i, f := range slices.DeleteFunc(s.Fields, func(f *connectSchema) bool { return f == nil }) {
+			s.byField[f.Field], f.place = f, int32(i+1)
 		}
 	}
 	return s.byField[name]

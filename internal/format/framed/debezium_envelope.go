@@ -113,6 +113,7 @@ type envelope struct {
 	source        members
 	schema        uint64 // a digest of its text, or of its id
 	at            Position
+	renamed       map[string]string // see Events.rename
 }
 
 func (v *envelope) hasField(name string) bool {
@@ -178,7 +179,7 @@ func (e *Events) envelopeIn(t *tape, value []byte) (*envelope, error) {
 	if _, framed := ID(value); framed {
 		described = value[:frameSize]
 	}
-	return &envelope{inner.Op, schema.field("before").row(inner.Before), schema.field("after").row(inner.After), inner.Source, maphash.Bytes(seed, described), Position{}}, nil
+	return &envelope{inner.Op, schema.field("before").row(inner.Before), schema.field("after").row(inner.After), inner.Source, maphash.Bytes(seed, described), Position{}, nil}, nil
 }
 
 // lastSchema spares the parsing of schemas, since nearly all records of a batch carry the same.

@@ -18,16 +18,21 @@ const routerPrefix = "__dbz__"
 //
 // A key may have fewer fields, or none. Debezium asks for the primary key when it reads the log, and leaves out
 // the columns that the logged row does not have, such as one that has been renamed since.
-func (e *Events) checkKey(recordKey []byte) error {
-	if len(recordKey) == 0 {
+func (e *Events) checkKey(sent *envelope, recordKey []byte) error {
+	rest, _ := bytes.CutPrefix(recordKey, []byte(`{"schema":`))
+	isLikeLast := e.checkedKey != nil && e.checkedFor == sent.schema && bytes.HasPrefix(rest, e.checkedKey)
+	if len(recordKey) == 0 || isLikeLast {
 		return nil
 	}
 	key, _ := e.rowOfKey(recordKey) // One that is no object does not name its fields.
-	for name := range key {
+	for name := range sent.withPresentNames(key) {
 		if !e.isKey(name) && !strings.HasPrefix(name, routerPrefix) {
 			return table.Invalidf("the source's primary key is %.200q, and the table's key lacks %.100q: copy the source anew, into a table with that key",
 				slices.Sorted(maps.Keys(key)), name)
 		}
+	}
+	if s := e.keySchemas.schema; s != nil && len(key) > 0 && len(s.Fields) == len(key) {
+		e.checkedKey, e.checkedFor = e.keySchemas.text, sent.schema
 	}
 	return nil
 }

@@ -74,6 +74,7 @@ type parsing struct {
 	name      table.Name
 	source    table.Source  // of its rows, if they are Debezium's events
 	doubted   *breach.Batch // if they must be compared with the table's rows
+	nextTry   carried       // if they don't fit
 	// makesDo says that the table can't evolve now, or not for this token, so the records that it does not fit become rejects.
 	makesDo bool
 	// rejectsMiskeyed says that a record whose key names another row can neither land nor be refused.
