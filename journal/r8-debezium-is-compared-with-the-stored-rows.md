@@ -25,6 +25,9 @@ It orders nothing: [ordering by positions](r7-debezium-is-one-ordered-stream.md)
 **Which row?** The first plan read each key's whole history. But that includes erased gaps and rows that a truncate has removed, and no cache serves it.
 A plain read knows all that. Only if part of the transaction has landed does the node step back to the version before, and read the changes since.
 
+**A wrong guess** was that only a deferrable key creates a key that has a row. `real-debezium-move-after-a-reload-leaves-its-old-key` drops its table and fills it again, which sends no event, and its Connect stopped.
+An `INSERT` of the very row that the key has is now let through. With a deferrable key, a statement finds both of two equal rows or neither, so that loses nothing.
+
 **Whole rows.** To take no blank delete until a topic has seen a whole one needs stored state and a way to vouch, and misses a source that loses the setting later. The row itself needs neither.
 
 **Two Connects.** To refuse every snapshot into a table with rows would stop a Connect that is restarted in mid-snapshot. Such a snapshot is later than all that was sent, and a second Connect's need not be.

@@ -26,12 +26,14 @@ func (c *connect) offerInBatches(size int, events []string) (err error) {
 
 func TestADeleteOfAKeysSecondRowIsRefusedButNoRepeatIs(t *testing.T) {
 	t.Parallel()
-	s, id := startEvents(t, `{"key": ["note", "id"], "columns": [{"name": "id", "type": "long", "required": true}, {"name": "note", "type": "string", "required": true}]}`), 0
-	// A step is an op, its second and its position. A bar restarts Connect.
+	s, id := startEvents(t, `{"key": ["note", "id"], "columns": [{"name": "id", "type": "long", "required": true}, {"name": "note", "type": "string", "required": true}, {"name": "n", "type": "int"}]}`), 0
+	// A step is an op, its second and its position. A bar restarts Connect. A row has the second in which it was written, or 0 after an equals sign.
 	for history, isRefused := range map[string]bool{
 		"r1:10 c2:20 d2:21":                               true,
 		"r1:10 c2:10 d2:21":                               true,
 		"c1:10 u2:20 | c3:30 u3:31 u3:32 d3:33":           true,
+		"r1:10= c2:20= d2:21=":                            false, // The source's table has been dropped and filled again.
+		"r1:10= x2:20= c2:20= d2:21=":                     true,  // x is the delete of another key, so the creation is half of an update.
 		"c1:10 d1:11 c2:20 d2:21":                         false,
 		"r1:10 d2:20 c2:21 d2:22 c2:23":                   false,
 		"r1:10 t2:20 c2:21 d2:22":                         false,
@@ -51,7 +53,14 @@ func TestADeleteOfAKeysSecondRowIsRefusedButNoRepeatIs(t *testing.T) {
 				for step := range strings.FieldsSeq(run) {
 					var second, lsn int
 					_, _ = fmt.Sscanf(step[1:], "%d:%d", &second, &lsn)
-					events = append(events, logged(step[:1], 10*id+second, 100*id+lsn, order(id, `a,"]`)))
+					op, key, n := step[:1], id, second
+					if op == "x" {
+						op, key = "d", -id
+					}
+					if strings.HasSuffix(step, "=") {
+						n = 0
+					}
+					events = append(events, logged(op, 10*id+second, 100*id+lsn, fmt.Sprintf(`{"id":%d,"note":"a,\"]","n":%d}`, key, n)))
 				}
 				err = s.newConnect().offerInBatches(size, events)
 			}

@@ -50,6 +50,8 @@ type Doubt struct {
 	// Blank, unless it is empty, has the fields that the delete says were blank. It is then a breach only if that row has a large value in one.
 	// Otherwise its transaction has created the key at Before, although the key had a row.
 	Blank []string
+	// Inserted says that it has done so by an INSERT.
+	Inserted bool
 }
 
 // The refusals of a Doubt.
@@ -59,17 +61,17 @@ var (
 	ErrBlankBefore = table.Invalidf(`a delete's "before" lacks a large value that its row has, so an update of the key would lose that: %s`, sendWholeRows)
 )
 
-// doubt follows the row of an event. created is where its transaction has created its key, if it has.
-func (e *Events) doubt(sent *envelope, created Position) {
+// doubt follows the row of an event. created is how its transaction has created its key, if it has.
+func (e *Events) doubt(sent *envelope, created creation) {
 	if sent.op == opRead && e.Snapshot == (Position{}) {
 		e.Snapshot = sent.at
 	}
 	if sent.op != opDelete || sent.at == (Position{}) {
 		return
-	} else if created != (Position{}) {
-		e.Doubts = append(e.Doubts, Doubt{Row: e.rows, Before: created})
+	} else if created.at != (Position{}) {
+		e.Doubts = append(e.Doubts, Doubt{Row: e.rows, Before: created.at, Inserted: !created.isMove})
 	} else if blank := e.mayBeUnlogged(sent.before); len(blank) > 0 {
-		e.Doubts = append(e.Doubts, Doubt{e.rows, sent.at, blank})
+		e.Doubts = append(e.Doubts, Doubt{Row: e.rows, Before: sent.at, Blank: blank})
 	}
 }
 

@@ -15,16 +15,24 @@ import (
 
 // Transaction has the rows that a stream's last transaction has created. Its zero value has none.
 type Transaction struct {
-	id     string
-	schema uint64                // the digest of its events'
-	rows   map[uint64]createdRow // by the digests of their keys
+	id        string
+	schema    uint64                // the digest of its events'
+	rows      map[uint64]createdRow // by the digests of their keys
+	deletedAt uint64                // the position of its last delete
 }
 
 type createdRow struct {
 	rowDigest
-	created  Position
+	created  creation
 	position uint64 // of its last event
 	shared   bool   // its key has had another row's event
+}
+
+// creation is the event that has given a key its row.
+type creation struct {
+	at Position
+	// isMove says that it is the second half of an update of the key, and no INSERT.
+	isMove bool
 }
 
 // rowDigest has that of the names too, since events without a schema show a new column only by those.
@@ -39,22 +47,22 @@ var errSharedKey = table.Invalidf(`an event's "before" is not the row that its t
 	"make the source's primary key NOT DEFERRABLE, %s", sendWholeRows)
 
 // Size is about how many bytes it takes. It is 0 if it has no rows.
-func (t *Transaction) Size() int64 { return 80 * int64(len(t.rows)) }
+func (t *Transaction) Size() int64 { return 88 * int64(len(t.rows)) }
 
 // carried returns a copy for the next batch. Any of the rows will do to notice that many are replaced.
 func (t *Transaction) carried() Transaction {
-	next := Transaction{t.id, t.schema, maps.Clone(t.rows)}
+	next := Transaction{t.id, t.schema, maps.Clone(t.rows), t.deletedAt}
 	maps.DeleteFunc(next.rows, func(uint64, createdRow) bool { return len(next.rows) > maxCarried })
 	return next
 }
 
-// follow takes the next event, and its row as it has been spelt. For a delete it returns where the transaction has created that key, if it has.
-func (t *Transaction) follow(sent *envelope, isKey func(string) bool, row members) (created Position, _ error) {
+// follow takes the next event, and its row as it has been spelt. For a delete it returns how the transaction has created that key, if it has.
+func (t *Transaction) follow(sent *envelope, isKey func(string) bool, row members) (created creation, _ error) {
 	if !sent.isFromPostgres() || sent.op == opRead || !sent.source.has(sourceTransaction) {
 		return created, nil
 	}
 	if id := sent.source[sourceTransaction]; string(id) != t.id || sent.schema != t.schema || sent.op == opTruncate {
-		*t = Transaction{string(id), sent.schema, map[uint64]createdRow{}}
+		*t = Transaction{string(id), sent.schema, map[uint64]createdRow{}, 0}
 	}
 	key := maps.Clone(row)
 	maps.DeleteFunc(key, func(name string, _ json.RawMessage) bool { return !isKey(name) })
@@ -62,9 +70,11 @@ func (t *Transaction) follow(sent *envelope, isKey func(string) bool, row member
 	var position uint64
 	_ = json.Unmarshal(sent.source[sourcePosition], &position) // Without one, no event counts as a repeat.
 	last, isCreated := t.rows[at]
-	delete(t.rows, at)
+	if delete(t.rows, at); sent.op == opDelete {
+		t.deletedAt = position
+	}
 	if isRepeat := position != 0 && position <= last.position; sent.op == opCreate {
-		t.rows[at] = createdRow{rowDigest: sent.after.digest(), created: sent.at, position: position}
+		t.rows[at] = createdRow{rowDigest: sent.after.digest(), created: creation{sent.at, position == t.deletedAt}, position: position}
 		return created, nil
 	} else if !isCreated || isRepeat {
 		return created, nil

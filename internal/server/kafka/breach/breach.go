@@ -6,6 +6,7 @@
 package breach
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -48,7 +49,7 @@ func Of(root *table.Root, events *framed.Events, file []byte, isFirst bool) (*Ba
 	if len(b.doubts) == 0 {
 		return b, nil
 	}
-	wanted := map[string]bool{}
+	wanted, wantsAll := map[string]bool{}, slices.ContainsFunc(b.doubts, func(d framed.Doubt) bool { return d.Inserted })
 	for _, d := range b.doubts {
 		for _, name := range d.Blank {
 			if wanted[name] = true; root.Schema.Index(name) < 0 {
@@ -56,7 +57,7 @@ func Of(root *table.Root, events *framed.Events, file []byte, isFirst bool) (*Ba
 			}
 		}
 	}
-	b.columns = slices.DeleteFunc(slices.Clone(root.Schema), func(c table.Column) bool { return c.KeyPart == 0 && !wanted[c.Name] })
+	b.columns = slices.DeleteFunc(slices.Clone(root.Schema), func(c table.Column) bool { return c.KeyPart == 0 && !wanted[c.Name] && !wantsAll })
 	own, err := rows.Decode(slices.Concat(b.columns, hidden), file)
 	if err != nil {
 		return nil, err
@@ -90,7 +91,7 @@ func (b *Batch) Check(ctx context.Context, s *scan.Scanner) error {
 			for _, i := range own[key][:slices.Index(own[key], d.Row)] {
 				history = append(history, b.own[i])
 			}
-			if err := b.judge(d, rowBefore(d.Before, history)); err != nil {
+			if err := b.judge(d, history); err != nil {
 				return err
 			}
 		}
@@ -117,8 +118,20 @@ func rowBefore(at framed.Position, history []change) (row *change) {
 	return row
 }
 
-func (b *Batch) judge(d framed.Doubt, row *change) error {
-	if row == nil {
+// reloads reports whether an INSERT has given a key the very row that it had. That happens when the source's table is dropped and filled again,
+// which sends no event. A deferrable key would allow it too, but a statement then finds both of the equal rows or neither, so none is lost.
+func (b *Batch) reloads(d framed.Doubt, row *change, history []change) bool {
+	return d.Inserted && slices.ContainsFunc(history, func(c change) bool {
+		differs := func(column table.Column) bool {
+			return !column.IsFilled() && !bytes.Equal(c.values[column.Name], row.values[column.Name])
+		}
+		return c.at == d.Before && !slices.ContainsFunc(b.columns, differs)
+	})
+}
+
+func (b *Batch) judge(d framed.Doubt, history []change) error {
+	row := rowBefore(d.Before, history)
+	if row == nil || b.reloads(d, row, history) {
 		return nil
 	} else if len(d.Blank) == 0 {
 		return framed.ErrSecondRow
