@@ -295,6 +295,9 @@ func printNotes(w *bufio.Writer, report *backup.Report) error {
 		case o.Dropped:
 			fmt.Fprintf(w, "\nThe table %s at version %d is dropped, and stays so.\n", o.Table, o.Version)
 		}
+		if o.RenumberedFrom != 0 {
+			fmt.Fprintf(w, "\nThe versions of %s from %d on may have other writes than before. Its readers must go on from version %d at the latest.\n", o.Table, o.RenumberedFrom, o.RenumberedFrom-1)
+		}
 		printRule(w, o)
 		if o.Rescue != "" && !o.Dropped {
 			fmt.Fprintf(w, "\nThe rescue column of %s is %s.\n", o.Table, o.Rescue)

@@ -70,6 +70,16 @@ func (c *Client) Traces(ctx context.Context) (keys []string, _ error) {
 	return append(keys, sole...), err
 }
 
+// Life returns what names the catalog's last restore, and its history. Both are empty before the first.
+// A restore changes its name before anything else, so two equal ones show that none has begun in between.
+func (c *Client) Life(ctx context.Context) (restore, history string, _ error) {
+	resp, err := c.do(ctx, get(restoreKey), get(historyKey))
+	if err != nil {
+		return "", "", err
+	}
+	return string(valueOf(resp, 0)), string(valueOf(resp, 1)), nil
+}
+
 // Groups returns the number of groups of tables that the cluster began with, or 0 if the catalog is empty.
 func (c *Client) Groups(ctx context.Context) (int, error) {
 	resp, err := c.do(ctx, get(groupsKey))

@@ -37,6 +37,13 @@ func (s *S3) Require(key string) {
 	s.required.Store(&requirement{s.prefix + key, []string{url.QueryEscape(s.prefix + key)}})
 }
 
+// RequireInstead is Require until undo is called.
+func (s *S3) RequireInstead(key string) (undo func()) {
+	former := s.required.Load()
+	s.Require(key)
+	return func() { s.required.Store(former) }
+}
+
 // requirementOf returns what a request depends on, or nil.
 func (s *S3) requirementOf(r request) *requirement {
 	required := s.required.Load()

@@ -15,6 +15,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -58,8 +59,31 @@ type Backup struct {
 	SettingsRevision int64
 }
 
-// Take reads a backup. Nodes may be writing meanwhile.
+// maxTakes is how often a backup begins again because nodes have begun a new history.
+const maxTakes = 5
+
+// Take reads a backup. Nodes may be writing meanwhile. It is all of one restore and one history, since a restore
+// goes by those to decide what the store can add.
 func Take(ctx context.Context, c *catalog.Client) (*Backup, error) {
+	for range maxTakes {
+		restore, history, err := c.Life(ctx)
+		if err != nil {
+			return nil, err
+		}
+		b, failure := take(ctx, c)
+		switch restoreNow, historyNow, err := c.Life(ctx); {
+		case err != nil:
+			return nil, cmp.Or(failure, err)
+		case restoreNow != restore:
+			return nil, errors.New("the catalog has been restored while it was being read, so nothing was saved: run this again")
+		case historyNow == history:
+			return b, failure
+		}
+	}
+	return nil, errors.New("nodes keep starting while the catalog is being read, so nothing was saved: run this again")
+}
+
+func take(ctx context.Context, c *catalog.Client) (*Backup, error) {
 	state, err := c.State(ctx)
 	if err != nil {
 		return nil, err
@@ -96,6 +120,9 @@ func Take(ctx context.Context, c *catalog.Client) (*Backup, error) {
 	}
 	b.History, b.LastSwap = last.Lineage.Current(), last.Revision
 	after, err := c.State(ctx)
+	if err == nil && after.Cluster != state.Cluster {
+		return nil, errors.New("the catalog has been emptied while it was being read, so nothing was saved")
+	}
 	b.Quiet = len(view.Members) == 0 && after.Position == state.Position
 	return b, err
 }

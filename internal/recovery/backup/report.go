@@ -66,6 +66,8 @@ type Outcome struct {
 	Saved   *uint64 `json:"saved_version"`
 	Version uint64  `json:"version"`
 	Rows    int64   `json:"rows"`
+	// RenumberedFrom, unless it is 0, is the first version that may have had other writes before, after a hole in the log.
+	RenumberedFrom uint64 `json:"renumbered_from,omitempty"`
 	// Dropped says that it is restored as a dropped table, and Erased that it is not restored.
 	Dropped bool `json:"dropped,omitempty"`
 	Erased  bool `json:"erased,omitempty"`

@@ -52,6 +52,9 @@ type roller struct {
 	wholeLog bool
 
 	keepRetention, hasLanes, logWasOn bool
+	// topicKeeps has the retention of each managed topic, by its table's name.
+	topicKeeps map[string]time.Duration
+	lostTime   lostTime
 }
 
 func newRoller(s store.Store, epoch table.Epoch) *roller {

@@ -136,13 +136,16 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 		r.renew(&t.Snapshot, name, jump)
 	case result.Dropped && !t.Root.Erased && slices.ContainsFunc(result.changes, mayUndrop):
 		r.dropAgain(&t.Snapshot, r.epoch)
-	case result.Dropped && !t.Root.Erased && len(result.Losses) > 0:
+	case result.Dropped && !t.Root.Erased && mayDiffer: // A lost undrop may have left no note.
 		r.dropAgain(&t.Snapshot, t.Root.Dropped)
 	case unlogged && result.laterManifest && t.Root.Manifest != "":
 		r.skipVersion(&t.Snapshot)
 	}
 	result.Retention = cmp.Or(result.Retention, unconfirmed)
 	result.Version, result.Rows = t.Head.Version, t.Head.Rows
+	if r.hole != "" && len(t.replayed) > 0 {
+		result.RenumberedFrom = t.replayed[0].Version
+	}
 	return nil
 }
 
@@ -172,6 +175,7 @@ func (r *roller) jumpOffsets(t *table.Snapshot, from int64) *table.Renumbering {
 	}
 	former := t.Root.Jumps
 	t.Root.Jumps = former.AfterLoss(from, r.epoch)
+	t.Root.Jumps[len(t.Root.Jumps)-1].Offset += r.lostTime.offsets
 	return &table.Renumbering{Jumps: t.Root.Jumps, Former: former}
 }
 
@@ -187,7 +191,7 @@ func (r *roller) dropAgain(t *table.Snapshot, in table.Epoch) {
 }
 
 func (r *roller) unusedGeneration(t *table.Snapshot) uint64 {
-	return max(uint64(r.epoch)*table.RestoredGenerations, t.Root.Generation)
+	return max(uint64(r.epoch)*table.RestoredGenerations+r.lostTime.generations, t.Root.Generation)
 }
 
 // settleRetention turns t's rule off, unless the operator has confirmed rules and no lost change is
@@ -198,7 +202,9 @@ func (r *roller) settleRetention(t *table.Snapshot, lost []table.Change) *Rule {
 	if i < 0 {
 		return nil
 	}
-	on := r.keepRetention && !slices.ContainsFunc(lost, func(c table.Change) bool {
+	// Nodes would give a managed topic's table the topic's rule, and a gap in the settings log may have left that out of date.
+	topics, isManaged := r.topicKeeps[t.Root.Name]
+	on := r.keepRetention && (!isManaged || topics == rule.Keep) && !slices.ContainsFunc(lost, func(c table.Change) bool {
 		return slices.ContainsFunc(c.Steps(), func(c table.Change) bool {
 			return c.Kind == table.SetRetention || c.Kind == table.DropColumn && c.Was.ID == rule.Field
 		})

@@ -249,7 +249,7 @@ func (s *Stores) Move(ctx context.Context, urls []string, c *catalog.Client) err
 		if err != nil {
 			return err
 		}
-		return s.move(ctx, c, s.Over(main), nil, keys)
+		return s.move(ctx, c, nil, keys)
 	case len(v.list) > 0 && !slices.Equal(urls, v.list.URLs()):
 		return fmt.Errorf("the cluster has the pack stores %v already; replace them one at a time", v.list.URLs())
 	}
@@ -261,16 +261,20 @@ func (s *Stores) Move(ctx context.Context, urls []string, c *catalog.Client) err
 		if err := s.copyPacks(ctx, c, v, keys); err != nil {
 			return err
 		}
-		return main.Delete(ctx, slices.Collect(maps.Keys(keys)))
+		permit, err := commitMove(ctx, c, v, []store.Store{main}, v.list.Setting(), v.Epoch)
+		if err != nil {
+			return err
+		}
+		return permit.deletePacks(ctx, keys)
 	}
-	return s.move(ctx, c, main, urls, keys)
+	return s.move(ctx, c, urls, keys)
 }
 
 // move copies packs that were listed after the view was read, changes the list, and deletes the originals.
 //
 // A node that was only paused may wake at any time. If it commits a pack before the list changes, the change is refused.
 // The change also closes every epoch in which it could still send a pack to the old place, so it can commit none afterwards.
-func (s *Stores) move(ctx context.Context, c *catalog.Client, from store.Store, urls []string, keys map[string]bool) error {
+func (s *Stores) move(ctx context.Context, c *catalog.Client, urls []string, keys map[string]bool) error {
 	v, target := s.view.Load(), New(s.config)
 	setting, err := target.Enlist(ctx, v.Cluster, urls)
 	if err != nil {
@@ -282,19 +286,34 @@ func (s *Stores) move(ctx context.Context, c *catalog.Client, from store.Store, 
 	if err := target.noteMainInAll(ctx); err != nil {
 		return err
 	}
-	moved, err := c.MovePacks(ctx, v.Revision, setting, v.Epoch+staleEpochs+table.OpenEpochs)
-	if !moved {
-		return cmp.Or(err, errors.New("a node has used the catalog meanwhile: stop them all, and run this again"))
+	permit, err := commitMove(ctx, c, v, s.placesOf(v), setting, v.Epoch+staleEpochs+table.OpenEpochs)
+	if err != nil {
+		return err
 	}
 	if err := s.putNote(ctx, v.Cluster, table.Position{Epoch: v.Epoch + staleEpochs + table.OpenEpochs}, setting); err != nil {
 		return fmt.Errorf("the packs have moved, but a restore will not know that, so take a new backup: %w", err)
 	}
-	return from.Delete(ctx, slices.Collect(maps.Keys(keys)))
+	return permit.deletePacks(ctx, keys)
+}
+
+// commitMove sets the list and the epoch, unless the catalog has been used since a view. It returns the permit for the stores that the packs leave.
+func commitMove(ctx context.Context, c *catalog.Client, v *view, from []store.Store, list []byte, epoch table.Epoch) (permit, error) {
+	p, err := newPermit(ctx, from...)
+	if err != nil {
+		return p, err
+	}
+	if moved, err := c.MovePacks(ctx, v.Revision, list, epoch); !moved {
+		return p, cmp.Or(err, p.deletePacks(ctx, nil), errors.New("a node has used the catalog meanwhile: stop them all, and run this again"))
+	}
+	return p, nil
 }
 
 // copyPacks gives the stores of a view, or else the main store, the packs that the other side has.
 // It ends by checking the main store again, since the originals go next.
 func (s *Stores) copyPacks(ctx context.Context, c *catalog.Client, to *view, keys map[string]bool) error {
+	if err := revokePermits(ctx, s.placesOf(to)); err != nil {
+		return err
+	}
 	needed, unreadable, err := neededIn(ctx, c)
 	if err != nil {
 		return err

@@ -19,8 +19,9 @@ type Strays struct {
 	store.Store
 	packs *Stores
 
-	all   map[string]bool
-	alone map[string]store.Object // those that no pack store has
+	all    map[string]bool
+	alone  map[string]store.Object // those that no pack store has
+	permit permit                  // to delete all
 }
 
 // WithStrays takes what Over has returned.
@@ -139,8 +140,17 @@ func (s *Strays) Remains(ctx context.Context, key string, writes []table.File) (
 }
 
 // CopyAll gives each of them two copies in the pack stores. needed has the writes of the restored tables.
-func (s *Strays) CopyAll(ctx context.Context, needed table.Files) error {
-	err := eachPack(ctx, maps.Keys(s.all), func(ctx context.Context, key string) error {
+func (s *Strays) CopyAll(ctx context.Context, needed table.Files) (err error) {
+	if len(s.all) == 0 {
+		return nil
+	}
+	if err := revokePermits(ctx, s.packs.placesOf(s.packs.view.Load())); err != nil {
+		return err
+	}
+	if s.permit, err = newPermit(ctx, s.packs.config.Main); err != nil {
+		return err
+	}
+	err = eachPack(ctx, maps.Keys(s.all), func(ctx context.Context, key string) error {
 		return unlessGone(s.Secure(ctx, key, needed[key])) // If it was needed, the restore has named it as lost.
 	})
 	if err != nil {
@@ -154,7 +164,7 @@ func (s *Strays) DeleteOriginals(ctx context.Context) error {
 	if len(s.all) == 0 {
 		return nil
 	}
-	if err := s.packs.config.Main.Delete(ctx, slices.Collect(maps.Keys(s.all))); err != nil {
+	if err := s.permit.deletePacks(ctx, s.all); err != nil {
 		return fmt.Errorf("the catalog is restored, but the main store still has packs that erasure does not reach; run `pack-stores move` with the same stores: %w", err)
 	}
 	return nil
