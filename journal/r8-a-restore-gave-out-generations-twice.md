@@ -4,7 +4,7 @@
 
 | how | the cause | the fix | the case |
 | --- | --- | --- | --- |
-| A table that was dropped in the cut was undropped again. | Only a lost undrop with a note renewed a dropped table. | Any restore that may have lost versions does. | `a-reader-resumes-past-lost-versions-of-a-table-that-is-undropped-again` |
+| A table that was dropped in the cut was undropped again. | Only a lost undrop with a note renewed a dropped table. | A promotion does too, and a restore from a store that may be old. | `a-reader-resumes-past-lost-versions-of-a-table-that-is-undropped-again` |
 | A table that was younger than a copy of the store was made again. | It got the lost table's id. | A restore with a doubt about the store's age skips 1,000 ids. | `a-table-that-is-made-again-after-a-restore-has-the-lost-ones-generation` |
 | There were two restores from one copy. | Both had the same epoch, from which the generation and the jump come. | With that doubt, the generation gets a random part, and the jump a million for each second since the store's evidence. | `a-second-restore-from-one-copy-gives-out-the-same-generation-and-offsets` |
 

@@ -54,7 +54,9 @@ type roller struct {
 	keepRetention, hasLanes, logWasOn bool
 	// topicKeeps has the retention of each managed topic, by its table's name.
 	topicKeeps map[string]time.Duration
-	lostTime   lostTime
+	// endsEarly says that the cluster may have gone on beyond this store, which then has no note of a lost undrop.
+	endsEarly bool
+	lostTime  lostTime
 }
 
 func newRoller(s store.Store, epoch table.Epoch) *roller {

@@ -136,7 +136,7 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 		r.renew(&t.Snapshot, name, jump)
 	case result.Dropped && !t.Root.Erased && slices.ContainsFunc(result.changes, mayUndrop):
 		r.dropAgain(&t.Snapshot, r.epoch)
-	case result.Dropped && !t.Root.Erased && mayDiffer: // A lost undrop may have left no note.
+	case result.Dropped && !t.Root.Erased && (len(result.Losses) > 0 || r.endsEarly):
 		r.dropAgain(&t.Snapshot, t.Root.Dropped)
 	case unlogged && result.laterManifest && t.Root.Manifest != "":
 		r.skipVersion(&t.Snapshot)
