@@ -85,7 +85,12 @@ const maxNullChecks = 32
 
 // Unfit returns the lists of conditions that together pick a table's unfit rows, tombstones included.
 // ErrorColumn alone can't, since it may be missing or newer than a row.
-func (s Schema) Unfit() (searches [][]string) {
+func (s Schema) Unfit() [][]string { return s.unfit(maxNullChecks) }
+
+// SurelyUnfit is Unfit with a condition for every ordinary column, however many that makes. So it picks no row that has a value in one.
+func (s Schema) SurelyUnfit() [][]string { return s.unfit(len(s)) }
+
+func (s Schema) unfit(nullChecks int) (searches [][]string) {
 	ordinary := s.Ordinary()
 	if len(ordinary) == 0 { // Every row is then as good as unfit, and no filter can miss one.
 		return nil
@@ -95,7 +100,7 @@ func (s Schema) Unfit() (searches [][]string) {
 	}
 	if s.KeepsValues() {
 		var allNull []string
-		for _, c := range ordinary[:min(len(ordinary), maxNullChecks)] {
+		for _, c := range ordinary[:min(len(ordinary), nullChecks)] {
 			allNull = append(allNull, c.Name+isNull)
 		}
 		for _, kept := range []string{ValueColumn, KafkaSchema[KafkaKey].Name} {

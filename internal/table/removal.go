@@ -38,7 +38,7 @@ type Removal struct {
 	// and says nothing once garbage collection has deleted the marker.
 	Marker    string
 	Predicate uint64
-	// GivenUp is nil unless the delete gives up writes that are lost.
+	// GivenUp is nil unless the delete gives up writes that are lost, or its own tombstones. In the latter case it may be empty.
 	GivenUp *GivenUp
 
 	// Expire: under Rule, these rows are too old from the time Due on, in Unix microseconds.

@@ -115,7 +115,14 @@ func (s *source) raiseStarts(ctx context.Context, e *table.Expired, earlierEnds 
 			for partition := range of.found.All { // A record of several lines may have lost only some.
 				e.Starts[partition] = max(e.Starts[partition], min(of.last[partition].position+1, left.first[partition].position))
 			}
-			return wanted &^ of.found
+			if of.unplacedEnd == 0 {
+				return wanted &^ of.found
+			}
+			// An erased row may have been any partition's. To pass over it would let a start fall that has been given out.
+			for partition := range (wanted & table.KeyPartitions).All {
+				e.Starts[partition] = max(e.Starts[partition], min(of.unplacedEnd, left.first[partition].position))
+			}
+			return wanted &^ (of.found | table.KeyPartitions)
 		})
 		if err != nil {
 			return err

@@ -247,6 +247,8 @@ type Found struct {
 	Partial bool
 	// Winners says that the table is keyed, and that a search has found each row to be the one that its key shows.
 	Winners bool
+	// Damage is what has kept the search of a keyed table from that, if anything has.
+	Damage error
 	// Watch is nil unless an engine's statement removes them from a keyed table.
 	Watch *Watch
 	// Keys is nil unless FirstKeys has made it. It has each row's id by its key.
@@ -343,7 +345,8 @@ func (s *Scanner) search(ctx context.Context, name, generation string, content t
 		if err != nil {
 			return r.nothingFound(), err
 		}
-		removed, winners := r.removed, false
+		var damage error
+		removed := r.removed
 		if r.source.isKeyed() {
 			dead, err := r.dead(ctx)
 			// A version whose pack is lost can still be deleted.
@@ -351,10 +354,10 @@ func (s *Scanner) search(ctx context.Context, name, generation string, content t
 				return Found{}, err
 			}
 			r.leaveOut(dead)
-			winners = err == nil
+			damage = err
 		}
 		found, err := find(r)
-		found.Winners = winners
+		found.Winners, found.Damage = r.source.isKeyed() && damage == nil, damage
 		return found, cmp.Or(err, s.checkRoom(found.Rows, removed))
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
@@ -132,6 +134,28 @@ func (s *Scanner) versionAt(ctx context.Context, src *source, t time.Time) (*uin
 		return nil, src.manifest.Expired(trimmed)
 	}
 	return &found, nil
+}
+
+// LastWithout returns a table, and its last version that lacked one of some columns and is too old for its retention rule now. That may be 0.
+func (s *Scanner) LastWithout(ctx context.Context, name string, columns []string, now time.Time) (_ table.Snapshot, version uint64, _ error) {
+	src, err := s.locate(ctx, name, 0)
+	if err != nil {
+		return src.Snapshot, 0, err
+	}
+	version = uint64(sort.Search(int(src.Head.Version), func(before int) bool {
+		schema := src.schemaAt(uint64(before) + 1)
+		return !slices.ContainsFunc(columns, func(column string) bool { return schema.Index(column) < 0 })
+	}))
+	if version <= src.manifest.Trimmed {
+		return src.Snapshot, 0, nil
+	}
+	old, err := s.versionAt(ctx, &src, now.Add(-src.Root.Retention.Keep))
+	if noneIsOld := errors.Is(err, table.ErrInvalid) || errors.Is(err, table.ErrExpired); noneIsOld {
+		return src.Snapshot, 0, nil
+	} else if err != nil {
+		return src.Snapshot, 0, err
+	}
+	return src.Snapshot, min(version, *old), nil
 }
 
 // recordAfter returns the record that follows a version, which must be below the head.

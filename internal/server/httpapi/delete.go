@@ -10,7 +10,7 @@ import (
 	"github.com/turntable-db/turntable/internal/write/remove"
 )
 
-var deleteParameters, deleteRowsParameters = []string{"where"}, []string{"where", "remove_keys", keepCopiesParameter}
+var deleteParameters, deleteRowsParameters = []string{"where"}, []string{"where", "remove_keys", "accept_loss", keepCopiesParameter}
 
 type deleteReceipt struct {
 	Table     string `json:"table"`
@@ -51,6 +51,9 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 	// remove_keys=true has no gain to measure. Off because such a delete looks like an undo, and is none. Give it if those keys are to go
 	// (journal/r7-undoing-in-keyed-tables.md).
 	removeKeys := p.flag("remove_keys")
+	// accept_loss=true has no gain to measure. Off because damage may pass, and consumers keep the keys of such a delete. Give it if verify
+	// shows that the damage lasts (journal/r8-a-moment-of-damaged-answers-costs-a-delete-its-tombstones.md).
+	acceptLoss := p.flag("accept_loss")
 	keepCopies := p.flag(keepCopiesParameter)
 	name, _, err := h.scopedName(r)
 	switch {
@@ -71,7 +74,7 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 		where = rejectConditions(where)
 	}
 	q := remove.Request{
-		Table: tbl, Generation: r.Header.Get(generationHeader), Content: content, Where: where, Name: name, RemoveKeys: removeKeys, KeepCopies: keepCopies,
+		Table: tbl, Generation: r.Header.Get(generationHeader), Content: content, Where: where, Name: name, RemoveKeys: removeKeys, AcceptLoss: acceptLoss, KeepCopies: keepCopies,
 		Authorize: func() (string, error) { return h.tokenName(r) }, // The token may be revoked during a long search.
 	}
 	resend, err := h.readyDelete(r, &q)

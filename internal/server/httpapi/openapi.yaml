@@ -374,6 +374,12 @@ paths:
             In a keyed table, a filter on _turntable_version, _turntable_writer or _turntable_arrived gets 400 without this.
             Such a delete removes those rows' keys, and no earlier row comes back.
           schema: {type: boolean, default: false}
+        - name: accept_loss
+          in: query
+          description: >-
+            With remove_keys, lets a delete by version land without tombstones if stored bytes are damaged. It gets 503 without this.
+            A missing object does not need it.
+          schema: {type: boolean, default: false}
         - name: Idempotency-Key
           in: header
           description: Remembered for at least 15 minutes.

@@ -298,6 +298,9 @@ func (j *judge) onRemoval(w *waiting) ruling {
 	if !left.Coarse {
 		left.Count = left.Rows.Len()
 	}
+	if left.Count > 0 && j.lacksTombstones(w) {
+		return refuse(Stale)
+	}
 	if left.Large {
 		left.Rows, left.Except, left.Coarse = table.RowSet{}, taken, false
 	}
@@ -309,6 +312,14 @@ func (j *judge) onRemoval(w *waiting) ruling {
 		return ruling{action: block} // Its origin cannot see what has yet to land.
 	}
 	return refuse(Outdated)
+}
+
+// lacksTombstones reports whether a delete or an expiry would take keys in silence, as one does that was prepared before an upgrade was finished.
+// Under earlier formats that can't be told from one which gives up lost rows.
+func (j *judge) lacksTombstones(w *waiting) bool {
+	r := w.Change.Removal
+	takesKeys := j.root.Keyed && r.Content == table.OfRows && r.SettledBelow == 0
+	return takesKeys && len(w.Parts) == 0 && r.GivenUp == nil && !j.replaying() && j.view.Format.Allows(table.FormatGivenUp)
 }
 
 // onNewRows admits a removal, unless it has not seen rows that may matter to it:

@@ -39,7 +39,9 @@ func (r *Remover) checkCopies(ctx context.Context, id table.ID, removed table.Ro
 	}
 	var q table.Erasing
 	for _, c := range t.Root.Schema {
-		namesValue := func(condition string) bool { return strings.HasPrefix(condition, c.Name+".") && condition != c.Name+".is.null" }
+		namesValue := func(condition string) bool {
+			return strings.HasPrefix(condition, c.Name+".") && condition != c.Name+".is.null"
+		}
 		if where == nil || slices.ContainsFunc(where, namesValue) {
 			q.Columns = append(q.Columns, c)
 		}

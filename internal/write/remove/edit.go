@@ -140,7 +140,7 @@ func (r *Remover) commitEdit(ctx context.Context, edit *Edit, watch *scan.Watch,
 	}
 	m := r.newRemoval(edit.TableName, found, e)
 	defer m.end()
-	m.tombstones = t
+	m.tombstones, m.predates = t, t == nil && len(edit.Key) > 0 && !edit.Remove.IsEmpty()
 	conflict, err := m.conflicts(ctx, edit.Remove)
 	if err != nil {
 		return table.Receipt{}, err

@@ -2,11 +2,13 @@ package remove
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -81,4 +83,27 @@ func (r *Remover) findLost(ctx context.Context, record *table.Record) ([]bool, e
 		return nil, fmt.Errorf("%w: it cannot tell whether the version's writes can be read: %w", table.ErrUnavailable, err)
 	}
 	return isLost, nil
+}
+
+// mayGiveUp returns nil if a delete in a keyed table may land without tombstones, because of some damage. Consumers' copies then keep its keys.
+// An object that is missing is lost. But bytes that fail their checksum may only have been damaged on their way, for as long as it has tried.
+func (q *Request) mayGiveUp(damage error) error {
+	switch {
+	case !q.RemoveKeys:
+		return damage
+	case q.AcceptLoss || errors.Is(damage, store.ErrNotFound):
+		return nil
+	}
+	return fmt.Errorf("%w: it cannot read the keys that this delete must tell readers of: %w. If verify shows that the damage lasts, give accept_loss=true", table.ErrUnavailable, damage)
+}
+
+// giveUpTombstones marks the entry, since the holder lands no other delete of keys without them.
+func (m *removal) giveUpTombstones(damage error) error {
+	if err := m.mayGiveUp(damage); err != nil {
+		return err
+	}
+	if d := m.entry.Change.Removal; d.GivenUp == nil && m.allows(table.FormatGivenUp) {
+		d.GivenUp = new(table.GivenUp)
+	}
+	return nil
 }

@@ -24,6 +24,10 @@ type removal struct {
 	where []string
 	// tombstones is nil unless it brings those of its rows.
 	tombstones *tombstones
+	// mayGiveUp, if set, returns nil if it may do without them for some damage.
+	mayGiveUp func(damage error) error
+	// predates says that it takes keys without them, since the cluster's format did not allow any.
+	predates bool
 	// purgedTo is set for a purge. It has the positions at which partitions are to start, and is empty before the last step.
 	purgedTo map[int32]int64
 
@@ -35,7 +39,8 @@ type removal struct {
 
 // newRemoval must be followed by end.
 func (r *Remover) newRemoval(tableName string, found scan.Found, e commit.Entry) *removal {
-	return &removal{Remover: r, tableName: tableName, found: found, entry: e, tombstones: r.tombstonesFor(found, e.Change.Kind), expiredOf: -1}
+	t := r.tombstonesFor(found, e.Change.Kind)
+	return &removal{Remover: r, tableName: tableName, found: found, entry: e, tombstones: t, predates: found.Winners && t == nil, expiredOf: -1}
 }
 
 const (
@@ -127,6 +132,9 @@ func (m *removal) commit(ctx context.Context) (table.Receipt, error) {
 				return m.unlessLanded(e, conflictOf(m.found.Watch))
 			}
 		}
+	}
+	if m.predates && m.mayWriteTombstones() { // The upgrade has been finished meanwhile. From table.FormatGivenUp on, the holder checks too.
+		return table.Receipt{}, table.ErrStale
 	}
 	return m.send(ctx)
 }
