@@ -282,7 +282,7 @@ func (r *run) load() {
 	r.writes++
 	path := filepath.Join(r.TempDir(), fmt.Sprint("file", r.writes, ".", format))
 	r.must(os.WriteFile(path, files[format], 0o600))
-	r.command("load", "--allow-rounding", "--decimal-point", "--table", r.table, path)
+	r.command("load", "--allow-rounding", "--decimal-point", "--mix-with-kafka", "--table", r.table, path)
 	line := r.nextChange()
 	if len(line.Writes) != 1 {
 		r.Fatalf("loading %d rows as %s made %+v", len(rows), format, line)
