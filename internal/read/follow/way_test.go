@@ -1,9 +1,12 @@
 package follow
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 func TestOnlyHeavyFeedsGiveWayToWritesAndOnlyForAWhile(t *testing.T) {
@@ -28,6 +31,20 @@ func TestOnlyHeavyFeedsGiveWayToWritesAndOnlyForAWhile(t *testing.T) {
 			needed.Store(spell > longestWay)
 			time.Sleep(min(spell, 3*time.Second) / 10 * 9)
 			w.expectAll(heavy)
+		}
+	})
+}
+
+func TestANodeThatDivertsEndsItsStreams(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.config.Divert = func() error { return table.ErrUnavailable }
+		c := w.follow(0, all, 0)
+		w.write(0, 1, 1)
+		settle()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if !errors.Is(c.err, table.ErrUnavailable) {
+			t.Errorf("the stream has ended: %v, with %v", c.ended, c.err)
 		}
 	})
 }

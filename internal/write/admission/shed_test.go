@@ -70,3 +70,27 @@ func TestOtherWorkIsRationedOnlyWhileWritesQueue(t *testing.T) {
 		t.Error("the ration must outlast a short gap, but then end")
 	}
 }
+
+func TestANodeThatIsBehindSendsItsReadersAwayAndLaterItsFollowers(t *testing.T) {
+	defer limit.Ration(false)
+	synctest.Test(t, func(t *testing.T) {
+		a := New(0, 0)
+		expect := func(after time.Duration, reads, followers bool) {
+			t.Helper()
+			for range after / (100 * ms) {
+				time.Sleep(100 * ms)
+				a.Observe(0, false, 0)
+			}
+			if (a.DivertRead() != nil) != reads || (a.DivertFollowers() != nil) != followers {
+				t.Errorf("reads get %v, and followers %v", a.DivertRead(), a.DivertFollowers())
+			}
+		}
+		a.Listener.longest.Store(int64(divertWait))
+		expect(2*followersStay, false, false) // Its peers have no room.
+		a.Divert(true)
+		expect(followersStay/2, true, false)
+		expect(followersStay, true, true)
+		a.Listener.longest.Store(0)
+		expect(longestGap, false, false)
+	})
+}

@@ -116,6 +116,17 @@ func TestASlowNodeKeepsSayingSoAndUploadsLast(t *testing.T) {
 	check(t, l.roles.Unfit == nil, "no one is left for the roles")
 }
 
+func TestASlowNodeUploadsItsOwnPacksOnlyInAQuietCluster(t *testing.T) {
+	for load, first := range map[int64]table.Incarnation{busyLane - 1: 1, busyLane: 2} {
+		l, slow := newPair(), statusOf(1, 1, 2)
+		slow.Status.Slow = true
+		l.step(upload.Received{From: "peer", Message: &upload.Message{Ids: []uint64{9}, Object: "pack", Offsets: []int64{0}, Relayed: []bool{true}, Load: load}})
+		l.step(slow)
+		l.wait(member.TickInterval)
+		check(t, l.uploaders[0] == first, "it has the wrong uploader")
+	}
+}
+
 func TestAStallOfTheStoreGivesASlowPeerNoRole(t *testing.T) {
 	l := newLone()
 	l.step(statusOf(2, 1, 2))
