@@ -40,6 +40,9 @@ func (r *roller) accountFor(ctx context.Context, t *rolled, lost *table.DataFile
 		return 0, err
 	}
 	removed, erased, err := r.goneFrom(ctx, t, lost, content)
+	if err == nil && content == table.OfRows {
+		removed, err = r.withoutSettled(ctx, t, lost, removed)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -69,7 +72,7 @@ func (r *roller) accountFor(ctx context.Context, t *rolled, lost *table.DataFile
 			withoutRejects = append(withoutRejects, w)
 			t.loseRejectsOf(w, someRemoved)
 		case !removed.Cover(stored):
-			t.giveUpPartly(w.record, namedBy(w.record, w.index))
+			t.giveUpPartly(w.record, w.record.NamedBy(w.index))
 			t.loseRowsOf(w, content, someRemoved)
 		}
 	}
@@ -111,17 +114,9 @@ func (t *rolled) giveUpPartly(record *table.Record, index int) {
 	t.lacksWritesFrom(record.Time)
 }
 
-// namedBy returns the place of the write whose name a client repeats. That is i, unless the record's i-th write is a part.
-func namedBy(record *table.Record, i int) int {
-	for i > 0 && record.Writes[i].Name.Kind == table.ByPart {
-		i--
-	}
-	return i
-}
-
 // addsParts reports whether a record's i-th write is an engine's commit that adds rows.
 func addsParts(record *table.Record, i int) bool {
-	if namedBy(record, i) != i {
+	if record.NamedBy(i) != i {
 		return false
 	}
 	for i++; i < len(record.Writes) && record.Writes[i].Name.Kind == table.ByPart; i++ {
@@ -228,9 +223,13 @@ func (r *roller) goneFrom(ctx context.Context, t *rolled, lost *table.DataFile, 
 
 // removedInTail passes over a removal whose ids are lost, since its rows are back.
 func (r *roller) removedInTail(ctx context.Context, t *rolled, content table.Content) (table.RowSet, error) {
+	return r.removedBy(ctx, t.id, t.Of(content).Tail)
+}
+
+func (r *roller) removedBy(ctx context.Context, id table.ID, records []table.Record) (table.RowSet, error) {
 	var all []archive.Removal
-	for tail := t.Of(content).Tail; len(tail) > 0; tail = tail[1:] {
-		one, err := r.scanner.Removals(ctx, t.id, tail[:1])
+	for ; len(records) > 0; records = records[1:] {
+		one, err := r.scanner.Removals(ctx, id, records[:1])
 		if err != nil && !archive.IsDamage(err) {
 			return table.RowSet{}, err
 		}

@@ -78,7 +78,7 @@ func (r *roller) settleLostWrites(ctx context.Context, t *rolled) error {
 	return nil
 }
 
-// excuseSuperseded is for a table with newest_by, which removes the rows that have lost to newer ones. Those would
+// excuseSuperseded is for a table with newest_by, whose rows may have lost to newer ones and been erased. Those would
 // only lose again. So a write's removed rows count only if something other than a settlement has removed rows since.
 func (r *roller) excuseSuperseded(ctx context.Context, t *rolled, lists ...[]lostWrite) error {
 	if _, newestBy := t.Root.Schema.KeyNames(); newestBy == "" {
@@ -155,7 +155,7 @@ func (t *rolled) loseInTail(deleted table.RowSet) (lost []lostWrite) {
 			if !t.lostWrites[w.File] || w.HasTombstones() || allRemoved(own, rejects, deleted) {
 				continue
 			}
-			record.Writes[namedBy(record, j)].Digest = table.LostDigest
+			record.Writes[record.NamedBy(j)].Digest = table.LostDigest
 			if !addsParts(record, j) { // Otherwise it has lost its removal's ids, and its parts decide.
 				someRemoved := !withOtherParts(record, j, own).Or(rejects).And(deleted).IsEmpty()
 				lost = append(lost, lostWrite{record: record, index: j, rows: own, someRemoved: someRemoved})
