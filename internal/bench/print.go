@@ -203,6 +203,9 @@ func (r *Report) printCosts(w io.Writer) {
 	if c.HeldBack > 0 {
 		fmt.Fprintf(w, "held back\t%d attempts found all of this generator's connections in use: add shards to send them\n", c.HeldBack)
 	}
+	if c.RefusedLookups > 0 {
+		fmt.Fprintf(w, "asked again\t%d lookups were refused by their first node, those of the warm-up included\n", c.RefusedLookups)
+	}
 	fmt.Fprintf(w, "not done\t%d writes given up, %d refused and not retried, %d probes failed\n", c.Failed, c.Dropped, c.FailedProbes)
 	fmt.Fprintf(w, "cluster\t%.0f evictions, %.0f swaps refused\n", r.Counters["evictions"], r.Counters["swap_refusals"])
 }

@@ -93,7 +93,9 @@ type Counts struct {
 	// HeldBack attempts found all of the generator's connections to their node in use.
 	HeldBack     int64 `json:"held_back"`
 	FailedProbes int64 `json:"failed_probes"` // plain commits included
-	RowsChecked  int64 `json:"rows_checked"`
+	// RefusedLookups got 429 or 503 from their first node, and were sent to another. They have failed only if that did too.
+	RefusedLookups int64 `json:"refused_lookups"`
+	RowsChecked    int64 `json:"rows_checked"`
 	// RowsCompared is how many of those were compared by the Digests.
 	RowsCompared int64 `json:"rows_compared,omitempty"`
 	Followers    int64 `json:"followers,omitempty"`
@@ -116,7 +118,7 @@ func (r *run) report(end time.Duration) *Report {
 		Shape: r.Shape, Shards: []int{r.Shape.Shard}, Nodes: len(r.Nodes), Conditions: r.Conditions, Start: r.record.Start,
 		Age: r.Age.Seconds(), Warmup: r.Warmup.Seconds(), Duration: (end - r.Warmup).Seconds(),
 		FloodSeconds: r.Flood.Length.Seconds(), FloodAfter: r.Flood.After.Seconds(), BestRate: r.Flood.BestRate,
-		Counts: Counts{HeldBack: r.heldBack.Load()}, SharedReadBack: r.ShareReadBack,
+		Counts: Counts{HeldBack: r.heldBack.Load(), RefusedLookups: r.askedAgain.Load()}, SharedReadBack: r.ShareReadBack,
 		Waits: Classes{}, ByTable: Classes{}, ByNode: Classes{}, Versions: map[string][2]uint64{},
 		Seconds: make([]Second, (end+time.Second-1)/time.Second),
 	}
@@ -251,6 +253,7 @@ func (r *Report) Merge(o *Report) error {
 	c.Unavailable += o.Counts.Unavailable
 	c.Unknown += o.Counts.Unknown
 	c.HeldBack += o.Counts.HeldBack
+	c.RefusedLookups += o.Counts.RefusedLookups
 	c.FailedProbes += o.Counts.FailedProbes
 	c.Followers += o.Counts.Followers
 	c.BrokenFollows += o.Counts.BrokenFollows

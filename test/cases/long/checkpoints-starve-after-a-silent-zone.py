@@ -7,7 +7,7 @@ import harness
 from _collapse_capacity import THREE_NODES, capacity
 from _collapse_load import CONTROL, Run
 
-LOAD = 0.9 * 2 / 3  # of the capacity without lookups, which is nine tenths of that of the two nodes that are left
+LOAD = 0.55  # of the capacity without lookups. With them, that is about all that the two other nodes can take.
 
 
 def case():
