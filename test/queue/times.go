@@ -40,19 +40,19 @@ const alone = 60
 
 // leastWeights are for the jobs whose bursts are far above their averages.
 var leastWeights = map[string]float64{
-	"*":                                 0.4,
-	"make/test-cuts":                    alone, // it starts a cluster for every three cores
-	"cases/long/joiners-*":              alone, // dozens of nodes must have certain cores to themselves
-	"cases/long/checkpoints-starve-*":   alone, // These load 16 cores to their limit.
-	"cases/long/a-slow-node-makes-*":    alone,
-	"cases/long/a-starved-node-keeps-*": alone,
-	"cases/long/batches-ahead-*":        alone,
-	"cases/long/errands*":               3,
-	"make/test-independent-*":           6, // four clusters and their clients
-	"cases/*/holds-every-consumer-*":    4, // Spark and four other consumers start at once
-	"go/test/memory":                    2,
-	"cases/*/mixed-history-*":           3, // each begins with twelve Pythons and a JVM
-	"go/test/neighbours":                4, // a flood must find the four cores that each node is given
+	"*":                                         0.4,
+	"make/test-cuts":                            alone, // it starts a cluster for every three cores
+	"cases/long/joiners-*":                      alone, // dozens of nodes must have certain cores to themselves
+	"cases/long/checkpoints-starve-*":           alone, // These load 16 cores to their limit.
+	"cases/long/a-slow-node-makes-*":            alone,
+	"cases/long/a-starved-node-keeps-*":         alone,
+	"cases/long/batches-*-take-all-connections": alone,
+	"cases/long/errands*":                       3,
+	"make/test-independent-*":                   6, // four clusters and their clients
+	"cases/*/holds-every-consumer-*":            4, // Spark and four other consumers start at once
+	"go/test/memory":                            2,
+	"cases/*/mixed-history-*":                   3, // each begins with twelve Pythons and a JVM
+	"go/test/neighbours":                        4, // a flood must find the four cores that each node is given
 }
 
 func (t times) estimate(j *job) cost {
