@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 // claims is a JWT's payload, with numbers as they were spelt.
@@ -30,6 +31,26 @@ func (c claims) get(name string) any {
 		}
 	}
 	return nil
+}
+
+// hasInList reports whether a name with dots leads through a list of objects to a value.
+func (c claims) hasInList(name string) bool {
+	for i := range len(name) {
+		if name[i] != '.' {
+			continue
+		}
+		outer, rest := c[name[:i]], name[i+1:]
+		all, isList := outer.([]any)
+		if !isList {
+			all = []any{outer}
+		}
+		for _, one := range all {
+			if inner, isObject := one.(map[string]any); isObject && (isList && claims(inner).get(rest) != nil || claims(inner).hasInList(rest)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isWithheld reports whether the issuer says that it has left a claim out. OpenID Connect lists such claims in _claim_names,
@@ -67,7 +88,7 @@ var spacedClaims = []string{"scope", "scp"}
 
 func (r *rule) match(c claims) match {
 	value := c.get(r.Claim)
-	if value == nil && c.isWithheld(r.Claim) {
+	if value == nil && (c.isWithheld(r.Claim) || c.hasInList(r.Claim)) {
 		return matchUnclear
 	}
 	values, isList := value.([]any)
@@ -81,8 +102,8 @@ func (r *rule) match(c claims) match {
 		if text == r.has || isScope {
 			return matchYes
 		}
-		// One string, such as "depot,staff", may be a list that the issuer has joined.
-		isWord := !isList && slices.Contains(strings.FieldsFunc(text, isSeparator), r.has)
+		// One string, such as "depot,staff" or "[depot, staff]", may be a list that the issuer has joined.
+		isWord := !isList && hasWord(text, r.has)
 		if isNested := v != nil && v != "" && text == ""; isWord || isNested {
 			best = matchUnclear
 		}
@@ -90,7 +111,15 @@ func (r *rule) match(c claims) match {
 	return best
 }
 
-func isSeparator(r rune) bool { return r == ' ' || r == ',' || r == ';' }
+// hasWord reports whether text has word between separators. The word may have some of its own.
+func hasWord(text, word string) bool {
+	words := func(s string) string {
+		return " " + strings.Join(strings.FieldsFunc(s, isSeparator), " ") + " "
+	}
+	return strings.Contains(text, word) && strings.Contains(words(text), words(word))
+}
+
+func isSeparator(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;|[]{}"'`, r) }
 
 // firstMatch returns the index of the rule that counts for a JWT. An earlier rule that can't be judged must not lead
 // to more rights, so the JWT is refused unless the rule that matches gives no more than that one would.
