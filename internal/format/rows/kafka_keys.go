@@ -23,20 +23,21 @@ type heldKey struct {
 }
 
 // HoldToKey has the rows of the record that has begun compared with the one that read makes of its key. If read fails, the key names no row.
+// Fields beside the table's key don't count, since the table may have a place for them by the time that a tombstone comes.
 func (r *Records) HoldToKey(read func(probe *Records) error) {
 	if r.probe == nil {
-		r.probe = NewRecords(r.schema, WithIntake(r.options.intake))
+		key := r.schema.Key()
+		r.probe = NewRecords(key, WithIntake(r.options.intake), IgnoreUnknown)
 		r.probe.keyed.held.isProbe = true
-		for _, c := range r.schema.Key() {
+		for i, c := range key {
 			r.keyed.held.columns = append(r.keyed.held.columns, r.schema.Field(c.ID))
+			r.probe.keyed.held.columns = append(r.probe.keyed.held.columns, i)
 		}
-		r.probe.keyed.held.columns = r.keyed.held.columns
 	}
 	if held := &r.keyed.held; read(r.probe) == nil {
 		held.named, held.rejects = append(held.named[:0], r.probe.keyed.held.named...), r.RejectsMiskeyed
 	}
 	r.probe.abandonRow()
-	r.probe.rescuedSize = 0
 }
 
 func (r *Records) releaseProbe() {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/framed"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -190,6 +191,9 @@ func redefined(all map[string]catalog.Topic, wanted Topic) (_ catalog.Topic, for
 	}
 	from := leadsTo(wanted.Name, &t)
 	t.Table, t.Evolve, t.Envelope, t.SourceTable, t.Changed = wanted.Table, wanted.Evolve, wanted.Envelope, wanted.SourceTable, time.Now().UTC()
+	if t.Keys == string(framed.None) { // No record has been held to its key, so any may be miskeyed.
+		t.Miskeyed = cmp.Or(t.Miskeyed, catalog.MiskeyedFenced)
+	}
 	t.Keys = wanted.Keys
 	switch {
 	case from == leadsTo(wanted.Name, &t):

@@ -59,8 +59,6 @@ func (s *Service) NoteMiskeyed(ctx context.Context, by, name string) error {
 			t.Miskeyed, err = catalog.MiskeyedFenced, s.fence(ctx, by, name, leadsTo(name, &t))
 		case known:
 			t.Miskeyed = catalog.MiskeyedSeen
-		case name != table.CanonicalName(name): // Such names are so many that one token could use up the room for topics.
-			return table.Invalidf("the topic is not defined, and is spelled otherwise than its table")
 		default:
 			t, forget, err = redefined(all.ByName, Topic{Name: name})
 			t.Miskeyed = catalog.MiskeyedSeen
