@@ -27,7 +27,7 @@ Those are the plain space, the spaces of the column's earlier names, and that of
 | one write at a time, median | 48.5 and 43.2 ms | 51.3 and 50.5 ms |
 | twelve clients with bundles of 500, writes a second | 83,700 and 74,500 | 51,200 and 37,800 |
 
-A cluster in which no writing token has `where` without a producer asks nothing. The first write of a series costs one GET, and under a limited token one PUT.
+A cluster in which no writing token has `where` without a producer asks nothing, and `BenchmarkWrite` has its 21 allocations as before. The first write of a series costs one GET, and under a limited token one PUT.
 
 **What is left.** A first attempt that is still under way is not seen. A node that has started since the last token of a column went, or has yet to hear of the first, does not ask for that column.
 A bound token's keys stay its producer's own, as documented: a question would cost every such write as much as above.

@@ -117,7 +117,7 @@ func (n *naming) with(twins []twin, t twin) []twin {
 }
 
 // checkTwins comes before a write is submitted. It answers one that has landed under another token, with a receipt or an error.
-func (h *handler) checkTwins(in *incoming, twins []twin) (answered bool, err error) {
+func (h *handler) checkTwins(in *incoming) (answered bool, err error) {
 	var begun []beginner
 	if in.beginsSeries {
 		if begun, err = h.beginners(in); err != nil {
@@ -132,11 +132,11 @@ func (h *handler) checkTwins(in *incoming, twins []twin) (answered bool, err err
 				}
 			}
 			if twoDepots := b.Bound && in.bound; !twoDepots {
-				twins = in.with(twins, twin{space: b.Space})
+				in.twins = in.with(in.twins, twin{space: b.Space})
 			}
 		}
 	}
-	for _, t := range twins {
+	for _, t := range in.twins {
 		w := in.prepared
 		w.Name = in.in(t.space)
 		switch version, taken, err := h.lookFor(&w, t); {
