@@ -6,7 +6,7 @@ tools-lint: bin/golangci-lint
 tools-lint-python: .venv-lint/installed
 tools-model: spin
 tools-test-alerts: bin/promtool
-tools-test-cuts tools-test-independent-short: system-tools
+tools-test-cuts tools-test-cuts-crowded tools-test-independent-short: system-tools
 tools-test-dist: dist image-tools .venv-readers/installed
 tools-test-kafka: .venv-kafka/Client.class .venv-kafka/bin/kafkago .venv-kafka/rsyslog .venv-kafka/registry .venv-kafka/consumers
 tools-test-kafka-programs: .venv-kafka/installed .venv-kafka-programs/installed

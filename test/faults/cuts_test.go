@@ -12,6 +12,9 @@ func needFirewall(t *testing.T) {
 	}
 }
 
+// isCrowded reports whether `make test-cuts-crowded` runs a cluster on every core, where stalls of over 15 s are a known bug.
+func isCrowded() bool { return os.Getenv("TEST_CUTS") == "crowded" }
+
 func underCut(t *testing.T, nodes int, fault string) {
 	needFirewall(t)
 	underLoad(t, nodes, fault)

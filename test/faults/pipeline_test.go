@@ -3,7 +3,6 @@ package faults
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/bench"
 	"github.com/turntable-db/turntable/internal/bench/history"
+	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
@@ -87,6 +87,7 @@ type pairs struct {
 	// While it is hunting, the traps catch every swap.
 	hunting atomic.Bool
 	log     []history.Fault
+	missed  error
 }
 
 func isSerialKey(key []byte) bool { return bytes.Contains(key, []byte("/landed-serial/")) }
@@ -106,15 +107,12 @@ func (s *heldSwap) isBehind(first *heldSwap) bool {
 }
 
 // catch lets the table get back to its usual pace between its tries, since no swap is sent behind an anchor, and long waits make those.
-func (p *pairs) catch() (caught pair) {
-	cluster.Eventually(p.t, pairFaultLimit, func() error {
+func (p *pairs) catch() (caught pair, ok bool) {
+	for began := time.Now(); !ok && time.Since(began) < pairFaultLimit; ok = caught != (pair{}) {
 		p.awaitWrites()
-		if caught = p.hunt(); caught == (pair{}) {
-			return errors.New("no swap was sent behind another")
-		}
-		return nil
-	})
-	return caught
+		caught = p.hunt()
+	}
+	return caught, ok
 }
 
 // hunt holds each of a few swaps until the next comes, or for pairWait. One that it leaves in a trap is lost.
@@ -172,7 +170,11 @@ func (p *pairs) awaitWrites() {
 
 func (p *pairs) Inject(ctx context.Context, target bench.Target) error {
 	for _, f := range pairFaults {
-		caught := p.catch()
+		caught, ok := p.catch()
+		if !ok {
+			p.missed = fmt.Errorf("no swap was sent behind another in %v, so it was not tested that %s", pairFaultLimit, f.name)
+			return nil
+		}
 		began, victim := time.Now(), caught.first.trap.node
 		if undo := f.do(p, caught); undo != nil {
 			if _, err := target.Holder(ctx, []string{victim}); err != nil { // That waits for another node's version.
@@ -190,13 +192,23 @@ func (p *pairs) Longest() time.Duration { return time.Duration(len(pairFaults)) 
 
 func (p *pairs) Log() ([]history.Fault, error) { return p.log, nil }
 
-func TestSwapsBehindEachOtherMeetFaults(t *testing.T) {
-	t.Parallel()
-	p := &pairs{Cluster: cluster.Start(t, slowCluster(len(pairNodes), "shared")), t: t, swaps: make(chan *heldSwap)}
+// meetPairs plays pairFaults under a load of one table, which adjust may change. It returns an error if a fault found no pair.
+func meetPairs(t *testing.T, shape up.Config, adjust func(*bench.Config)) error {
+	p := &pairs{Cluster: cluster.Start(t, shape), t: t, swaps: make(chan *heldSwap)}
 	for _, node := range pairNodes {
 		setTrapFor(t, p.Cluster, node, p.swaps, p.catches)
 	}
 	config := lightLoad(p.Cluster)
 	config.Shape.Rate, config.Shape.Tables, config.Followers.Count, config.Faults = pairRate, 1, len(pairNodes), p
+	adjust(&config)
 	check(t, config)
+	return p.missed
+}
+
+// test/cases/long has this at a higher load, and with Kafka's producers.
+func TestSwapsBehindEachOtherMeetFaults(t *testing.T) {
+	t.Parallel()
+	if err := meetPairs(t, slowCluster(len(pairNodes), "shared"), func(*bench.Config) {}); err != nil {
+		t.Error(err)
+	}
 }

@@ -42,6 +42,7 @@ const alone = 60
 var leastWeights = map[string]float64{
 	"*":                              0.4,
 	"make/test-cuts":                 alone, // it starts a cluster for every three cores
+	"make/test-cuts-crowded":         alone,
 	"cases/long/joiners-*":           alone, // dozens of nodes must have certain cores to themselves
 	"cases/long/errands*":            3,
 	"make/test-independent-*":        6, // four clusters and their clients

@@ -34,7 +34,8 @@ type twins struct {
 	yorks []holder // with a stored token, one of an array, and a JWT
 	leeds holder
 	round int
-	// retried says that the last request has been sent again, so that a write may have become a duplicate.
+	// retried says that the last request has been sent again after an attempt that may have landed, so that a write may have become a duplicate.
+	// An attempt that is refused as a whole never lands.
 	retried bool
 	// marks has, for each table, its versions at the end of each round.
 	marks map[string][]uint64
@@ -89,8 +90,10 @@ func (w *twins) untilServed(h holder, method, path, body string, headers ...stri
 	w.Helper()
 	w.retried = false
 	cluster.Eventually(w.T, patience, func() error {
-		if a = h.Call(method, path, body, headers...); a.Status == 0 || later.MatchString(a.Body) || a.Status == 429 || a.Status == 503 {
-			w.retried = true
+		a = h.Call(method, path, body, headers...)
+		refused, mayHaveLanded := a.Status == 429 || a.Status == 503, a.Status == 0 || later.MatchString(a.Body)
+		if refused || mayHaveLanded {
+			w.retried = w.retried || !refused
 			return fmt.Errorf("%s %s: %v", method, path, a)
 		}
 		return nil

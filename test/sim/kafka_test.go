@@ -42,16 +42,37 @@ func drawWithProducersAndRollbacks(seed uint64) string {
 	dice := rand.New(rand.NewPCG(seed, 28))
 	script := withRollbacks(drawWithProducers(seed), seed)
 	if dice.IntN(3) > 0 {
-		// A few writes for each round trip of a sluggish catalog would be less than the load.
-		script = regexp.MustCompile(`slow catalog \w+`).ReplaceAllString(script, "slow catalog 60ms")
 		script = fmt.Sprintf("swaps %d; line %dms; %s", 600<<dice.IntN(2), dice.IntN(40), script)
 	}
 	return script
 }
 
+// slowCatalog finds the fault under which swaps of a few writes carry less than the load.
+var slowCatalog = regexp.MustCompile(`slow catalog \w+`)
+
+func isBehindASlowCatalog(script string) bool {
+	return strings.HasPrefix(script, "swaps ") && slowCatalog.MatchString(script)
+}
+
+func TestKafkaProducersBehindASlowCatalogAreExpectedToStall(t *testing.T) {
+	t.Parallel()
+	sweepKnownStalls(t, func(seed uint64) string {
+		if script := drawWithProducersAndRollbacks(seed); isBehindASlowCatalog(script) {
+			return script
+		}
+		return ""
+	})
+}
+
 func TestSeedsWithKafkaProducersAndRollbacks(t *testing.T) {
 	t.Parallel()
-	total, _ := sweep(t, drawWithProducersAndRollbacks)
+	total, _ := sweep(t, func(seed uint64) string {
+		script := drawWithProducersAndRollbacks(seed)
+		if isBehindASlowCatalog(script) {
+			return slowCatalog.ReplaceAllString(script, "slow catalog 60ms")
+		}
+		return script
+	})
 	t.Logf("%d batches landed. The catalog forgot %d of those, and %d alterations", total[Batches], total[ForgottenBatches], total[ForgottenAlterations])
 	if *seeds >= 200 && total[ForgottenBatches] == 0 || *seeds >= 2000 && total[ForgottenAlterations] == 0 {
 		t.Error("the runs no longer reach that")

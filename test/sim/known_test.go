@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 )
 
@@ -30,6 +31,35 @@ func skipIfBroken(t *testing.T, rule Rule, seeds uint64, script string) {
 	t.Helper()
 	if breach := firstBreach(t, rule, 1, seeds, script); breach != nil {
 		t.Skip(breach)
+	}
+}
+
+// sweepKnownStalls is like sweep, but passes over empty scripts, and skips the test if a write has waited for too long. Any other error fails it.
+func sweepKnownStalls(t *testing.T, draw func(seed uint64) string) {
+	var mu sync.Mutex
+	var played int
+	var stalls []error
+	onEveryCore(*seeds, func(n uint64) {
+		o := options(*firstSeed + n)
+		script := draw(o.Seed)
+		if script == "" {
+			return
+		}
+		_, err := Run(script, o)
+		mu.Lock()
+		defer mu.Unlock()
+		played++
+		if v, ok := errors.AsType[*Violation](err); ok && v.Rule == BoundedStall {
+			stalls = append(stalls, fmt.Errorf("seed %d: %w", o.Seed, err))
+		} else if err != nil {
+			t.Errorf("seed %d, %s: %v", o.Seed, o.Mode, err)
+		}
+	})
+	if *seeds >= 200 && played == 0 {
+		t.Error("no seed draws such a script")
+	}
+	if t.Logf("%d of %d runs stalled", len(stalls), played); len(stalls) > 0 {
+		t.Skip(errors.Join(stalls...))
 	}
 }
 

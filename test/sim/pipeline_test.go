@@ -45,3 +45,16 @@ func TestSeedsWithSwapsBehindEachOther(t *testing.T) {
 		t.Error("the runs no longer reach all of those")
 	}
 }
+
+// drawPipelinedOnASlowCatalog has the small swaps that drawPipelined spares such a catalog. It is empty for a seed whose catalog has no fault.
+func drawPipelinedOnASlowCatalog(seed uint64) string {
+	if script := drawPipelined(seed); strings.Contains(script, " catalog ") {
+		return strings.Replace(script, "nodes ", "swaps 2000; nodes ", 1)
+	}
+	return ""
+}
+
+func TestSmallSwapsBehindEachOtherOnASlowCatalogAreExpectedToStall(t *testing.T) {
+	t.Parallel()
+	sweepKnownStalls(t, drawPipelinedOnASlowCatalog)
+}

@@ -5,6 +5,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -23,6 +24,31 @@ func runSeeds(t *testing.T, script string) {
 	}
 }
 
+// withEachBudget plays a script that allows no wait of over 100 ms, both without a limit on PUTs and with the default.
+// With that a write waits for its pack, so the limit is expected to fail. Such a run must then hold with 200 ms.
+func withEachBudget(t *testing.T, script string) {
+	const limit = "stall <= 100ms"
+	t.Parallel()
+	t.Run("unlimited", func(t *testing.T) { runSeeds(t, unlimited+script) })
+	t.Run("default", func(t *testing.T) {
+		t.Parallel()
+		var late error
+		for n := range max(*seeds/1000, 2) {
+			_, err := Run(cloud+script, options(*firstSeed+n))
+			if err != nil && strings.Contains(err.Error(), limit) {
+				late = err
+				_, err = Run(cloud+strings.Replace(script, limit, "stall <= 200ms", 1), options(*firstSeed+n))
+			}
+			if err != nil {
+				t.Errorf("seed %d: %v", *firstSeed+n, err)
+			}
+		}
+		if late != nil {
+			t.Skip("expected to fail: ", late)
+		}
+	})
+}
+
 func TestASlowNodeLosesItsRoles(t *testing.T) {
 	for _, nodes := range []int{2, 3, 12} {
 		for _, role := range []string{"hot", "uploader"} {
@@ -31,7 +57,7 @@ func TestASlowNodeLosesItsRoles(t *testing.T) {
 					continue // Both ends of the one link are equally far from each other.
 				}
 				t.Run(fmt.Sprint(nodes, " ", role, " ", fault), func(t *testing.T) {
-					runSeeds(t, unlimited+fmt.Sprintf("nodes %d; load 200; wait 3s; let victim %s; move victim %s; ", nodes, role, fault)+
+					withEachBudget(t, fmt.Sprintf("nodes %d; load 200; wait 3s; let victim %s; move victim %s; ", nodes, role, fault)+
 						"wait 4s; expect victim relieved; wait 1s; expect slow-nodes = 1; expect evictions = 0; reset; "+
 						"wait 30s; expect victim relieved; expect all,-victim stall <= 100ms; expect slow-nodes = 0; expect evictions = 0; "+
 						"heal; expect victim quick within 12s")
@@ -68,7 +94,7 @@ func TestManySlowNodesLoseTheirRoles(t *testing.T) {
 	for _, c := range []struct{ nodes, slow int }{{3, 2}, {7, 3}, {9, 6}, {48, 16}, {24, 12}} {
 		for _, fault := range []string{"100ms", "100ms catalog"} {
 			t.Run(fmt.Sprint(c.slow, " of ", c.nodes, " ", fault), func(t *testing.T) {
-				runSeeds(t, unlimited+fmt.Sprintf("nodes %d; load 200; wait 3s; let victims n1..n%d; move victims %s; ", c.nodes, c.slow, fault)+
+				withEachBudget(t, fmt.Sprintf("nodes %d; load 200; wait 3s; let victims n1..n%d; move victims %s; ", c.nodes, c.slow, fault)+
 					"wait 5s; expect victims relieved; reset; wait 30s; expect victims slow; expect all,-victims quick; "+
 					"expect all,-victims stall <= 100ms; expect slow-nodes = 0; expect evictions = 0")
 			})
@@ -99,7 +125,13 @@ func TestNoNodeIsSlowUnlessItIsAlone(t *testing.T) {
 // is first 40 ms away, and as many again later.
 func TestAnUploaderThatIsALittleFarAwayIsLeft(t *testing.T) {
 	t.Parallel()
-	result, err := Run(unlimited+"nodes 12; load 750; wait 2s; let victim uploader; reset; move victim 40ms peers; wait 5s; expect victim relieved; "+
+	t.Run("unlimited", func(t *testing.T) { leaveAFarUploader(t, unlimited) })
+	t.Run("default", func(t *testing.T) { leaveAFarUploader(t, cloud) })
+}
+
+func leaveAFarUploader(t *testing.T, setUp string) {
+	t.Parallel()
+	result, err := Run(setUp+"nodes 12; load 750; wait 2s; let victim uploader; reset; move victim 40ms peers; wait 5s; expect victim relieved; "+
 		"wait 16s; reset; wait 21s; expect victim relieved; expect evictions = 0; reset; heal; expect victim quick within 12s", options(*firstSeed))
 	if err != nil {
 		t.Fatal(err)

@@ -231,19 +231,24 @@ class History:
             seen = [i for i in t.as_engine().scan().to_arrow()["id"].to_pylist() if i >= 0]
             expect(sorted(seen) == sorted(t.rows), f"an engine reads {len(seen)} rows of {t.name}, which has {len(t.rows)}")
         self.verify("after garbage collection")
+        refused = []
         for t in self.tables:
             for repeat, version, has_reject in t.writes:
                 reply = repeat()
                 if reply.status == 422 and version in t.lost_rejects and (has_reject or t.lost_history):
-                    print(f"the repeat of version {version} of {t.name} is refused, since its rejects are lost")
+                    refused.append(f"the repeat of version {version} of {t.name} is refused, since its rejects are lost")
                     continue
                 expect(reply.status == 200 and (t.may_forget or reply.json()["duplicate"]), f"a repeat on {t.name} gets {reply.status} {reply.text[:300]}")
+        print(*refused, sep="\n")
+        return refused
 
 
-def play(seed, tables=6):
+def play(seed, tables=6, refusals=True):
+    """`refusals` allows a 422 for the repeat of a write whose rejects are lost."""
     seed = int(os.environ.get("DAMAGE_SEED", seed))
     history = History(seed, tables)
     for fault in history.dice.sample(FAULTS, len(FAULTS)):
         print(f"--- seed {seed}: {fault}")
         history.play_round(fault)
-    history.finish()
+    refused = history.finish()
+    expect(refusals or not refused, refused[:1])

@@ -78,12 +78,12 @@ def events_of(run):
     return [json.loads(line) for file in sorted(run.folder.iterdir()) for line in file.read_text().splitlines()]
 
 
-def play(errands, afterwards, wrong_clock=False, disks=False, more_flags=""):
+def play(errands, afterwards, wrong_clock=False, disks=False, more_flags="", erase_within=ERASE_WITHIN):
     """`afterwards` are errands that are played one by one, once the others are done."""
     seed, only = int(os.environ.get("SEED", 1)), os.environ.get("ONLY")
     pick, skewed = random.Random(seed), wrong_clock and build_with_wrong_clock()
     flags = f"--turns {os.environ.get('TURNS', 'shared')} --catalog-members 3 --nodes {pick.choice([3, 3, 5])}" + pick.choice(["", "", " --pack-stores 3"])
-    cluster = Cluster(f"{flags} {more_flags}", small_disk() if disks else None, epoch_length=f"{EPOCH}s", erase_within=f"{ERASE_WITHIN}s")
+    cluster = Cluster(f"{flags} {more_flags}", small_disk() if disks else None, epoch_length=f"{EPOCH}s", erase_within=f"{erase_within}s")
     wrong = pick.choice(cluster.nodes) if skewed else None
     if wrong:
         cluster.kill(wrong)

@@ -10,6 +10,8 @@ LONGEST_EXCUSED = 60  # seconds; no known issue covers a longer wait
 LOSS = "lose the catalog"
 RESTORES = "overwrite the catalog", "move the catalog", LOSS, "the catalog forgets"
 PAUSES = "pause", "stutter"
+OUTAGES = *RESTORES, "kill all nodes", "kill everything"  # no node takes connections
+SLEEPER = "kafkapython"  # the one client that may sleep on after those. Its twin, which has the manual's setting, may not
 WRONG_STORES = "old store", "empty store"
 
 
@@ -465,7 +467,8 @@ class Judge(Offsets):
                     promise, door = "P72" if any(fault["end"] == begin for fault in faults) else "P5", wait["what"].split()[1]
                     during = [fault["kind"] for fault in faults if fault["begin"] <= end and fault["end"] >= begin]
                     self.longest[promise, door] = max(self.longest.get((promise, door), (0,)), (round(end - begin, 1), during))
-                    why = "-beside-a-paused-node" * any(kind in PAUSES for kind in during) or "-after-a-restore" * self.spans(RESTORES, wait["begin"] - BOUND, wait["end"])
+                    slept = wait.get("client") == SLEEPER and self.spans(OUTAGES, wait["begin"] - BOUND, wait["end"])
+                    why = "-beside-a-paused-node" * any(kind in PAUSES for kind in during) or "-after-an-outage" * slept
                     why *= end - begin <= LONGEST_EXCUSED
                     self.check(promise, f"{door}-waited-over-15-s{why}", end - begin <= BOUND, lambda: f"{wait['what']} waited {end - begin:.1f} s, during {during}: {self.show(wait)}")
         for fault in faults:

@@ -1,0 +1,10 @@
+# Small swaps meet a slow catalog again
+
+Two sweeps of the simulator had stopped drawing swaps of a few writes together with a slow catalog, which can't carry the load in them. That also left every safety rule unchecked there.
+
+| sweep | what it had left out | its first form now | of the seeds 1 to 600 |
+| --- | --- | --- | --- |
+| `TestSeedsWithSwapsBehindEachOther` | since `bffebf17`, swaps of 2,000 bytes in a quarter of the scripts with a fault of the catalog | `TestSmallSwapsBehindEachOtherOnASlowCatalogAreExpectedToStall` has them in all such scripts. | 1 of 132 runs stalls: seed 432 |
+| `TestSeedsWithKafkaProducersAndRollbacks` | a catalog that is 430 to 570 ms away, for which it has 60 | `TestKafkaProducersBehindASlowCatalogAreExpectedToStall` | 1 of 48 runs stalls: seed 316 |
+
+Both play the same seeds as the sweeps. They excuse only a wait of over 15 s, and any other broken rule fails them. None broke. The two sweeps play what they did.
