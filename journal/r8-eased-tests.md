@@ -11,7 +11,7 @@ The runs were on 32 cores at a load average of about 70, once each unless their 
 | 2 | the fault test of swaps behind each other | [Three cases, at 1,500 writes a second and with Kafka.](changed-tests/r8-swaps-behind-each-other-at-their-first-load.md) | Two hold. Kafka with swaps of 500 ms is **expected to fail**. |
 | 3 | `TestSeedsWithSwapsBehindEachOther` | [Its check of refusals was wrong, and is replaced.](changed-tests/r8-swaps-behind-each-other-and-their-refusals.md) [Small swaps meet a slow catalog.](changed-tests/r8-small-swaps-on-a-slow-catalog.md) | Holds. Small swaps are **expected to fail**, with a stall in 1 of 132 runs. |
 | 4 | `TestSeedsWithKafkaProducersAndRollbacks` | [Its slow catalog, in a second sweep.](changed-tests/r8-small-swaps-on-a-slow-catalog.md) | **Expected to fail**, with a stall in 1 of 48 runs. |
-| 5 | the peak day's Kafka producers | [The harsher ones, in a case on one machine.](changed-tests/r8-producers-that-never-leave-a-silent-zone.md) | Holds at 1,500 writes a second. **Not put back at full size.** |
+| 5 | the peak day's Kafka producers | [The harsher ones, in a case on one machine.](changed-tests/r8-producers-that-never-leave-a-silent-zone.md) | **Expected to fail**, with a wait of 16.8 s. Not put back at full size. |
 | 6 | the simulator's three tests of slow nodes | [They also run with the default budget.](changed-tests/r8-slow-nodes-with-the-default-budget.md) | One holds. Two are **expected to fail**, with waits of up to 126 ms where they allow 100. |
 | 7 | `make test-cuts` | [`make test-cuts-crowded` has a cluster for every core.](changed-tests/r8-the-cut-tests-crowd-each-other-again.md) | **Expected to fail** by stalls. Not yet run on 32 cores. |
 | 8 | `python-frame-doubles-between-two-releases` | [As its entry says.](changed-tests/frames-across-releases.md) | Still weaker. |

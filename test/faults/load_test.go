@@ -50,6 +50,15 @@ func slowCluster(nodes int, turns string) up.Config {
 	return up.Config{Nodes: nodes, Turns: turns, StoreLatency: 5 * time.Millisecond, CatalogLatency: 20 * time.Millisecond}
 }
 
+// reportStall is told of a wait of over 15 s. A case that expects one replaces it.
+var reportStall = func(t *testing.T, stall error) {
+	if isCrowded() {
+		t.Cleanup(func() { t.Skip("expected to fail: ", stall) }) // The test's other checks come first.
+	} else {
+		t.Error(stall)
+	}
+}
+
 // check runs a load, and fails the test for any broken promise or any write that never landed.
 func check(t *testing.T, config bench.Config) *bench.Report {
 	t.Helper()
@@ -58,8 +67,8 @@ func check(t *testing.T, config bench.Config) *bench.Report {
 		t.Fatal(err)
 	}
 	for _, v := range report.Violations {
-		if v.Broken == history.Stalled && isCrowded() {
-			t.Cleanup(func() { t.Skip("expected to fail: ", v) }) // The test's other checks come first.
+		if v.Broken == history.Stalled {
+			reportStall(t, v)
 		} else {
 			t.Error(v)
 		}

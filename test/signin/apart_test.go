@@ -253,7 +253,7 @@ func TestNoAnswerToADepotDependsOnAnothersRows(t *testing.T) {
 			alter("delete", "--where", "parcel IN (P0, P200)", "--yes")
 			alter("widen-column", "n", "long")
 			alter("rename-column", "note", "remark")
-			alter("drop-column", "remark", "--yes")
+			alter("drop-column", "remark", "--yes", "--keep-copies")
 			alter("add-column", "note:string")
 			restart()
 		},
