@@ -42,6 +42,7 @@ const alone = 60
 var leastWeights = map[string]float64{
 	"*":                                         0.4,
 	"make/test-cuts":                            alone, // it starts a cluster for every three cores
+	"make/test-cuts-crowded":                    alone,
 	"cases/long/joiners-*":                      alone, // dozens of nodes must have certain cores to themselves
 	"cases/long/checkpoints-starve-*":           alone, // These load 16 cores to their limit.
 	"cases/long/a-slow-node-makes-*":            alone,
