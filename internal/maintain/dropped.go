@@ -151,8 +151,7 @@ func (c *collector) noteErased(ctx context.Context, s *table.Snapshot) error {
 		return err
 	}
 	// An earlier try may have stored the note, and then deleted the names that it came from.
-	note, err := c.Store.Get(ctx, table.ErasedKey(s.ID), 0, -1)
-	if _, sound := table.ParseFormerNames(note); sound || err != nil && !archive.IsDamage(err) {
+	if _, sound, err := archive.ReadFormerNames(ctx, c.Store, table.ErasedKey(s.ID)); sound || err != nil {
 		return err
 	}
 	all, err := c.addNoted(ctx, s.ID, names)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 )
@@ -33,7 +34,7 @@ func (c *collector) reachPartOf(ctx context.Context, id table.ID, pack string, s
 			return err
 		}
 		defer c.partBytes.Release(weight)
-		body, err := c.Store.Get(ctx, pack, 0, -1)
+		body, err := store.ReadTwice(ctx, c.Store, pack, 0, -1)
 		if err != nil && !archive.IsDamage(err) {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -117,7 +118,7 @@ func (c *collector) reachUnreplayed(ctx context.Context, id table.ID, r *reach) 
 		if _, isNote := table.TailSpareVersion(o.Key); !isNote || o.Size == 0 {
 			continue
 		}
-		list, err := c.Store.Get(ctx, o.Key, 0, -1)
+		list, err := store.ReadTwice(ctx, c.Store, o.Key, 0, -1)
 		if err != nil && !archive.IsDamage(err) {
 			return err
 		}

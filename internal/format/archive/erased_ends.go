@@ -41,17 +41,16 @@ type erasedEnds []byte
 func (e erasedEnds) weight() int { return len(e) + 256 }
 
 func (a *Archive) fetchErasedEnds(ctx context.Context, id table.ID) (erasedEnds, error) {
-	body, err := a.store.Get(ctx, table.ErasedEndsKey(id), 0, -1)
-	if err != nil {
-		return nil, err
-	}
-	if body, err = unseal(body); err != nil {
-		return nil, err
-	}
-	if len(body)%erasedEndSize != erasedEndsHeader {
-		return nil, table.ErrMalformed
-	}
-	return body, nil
+	return store.Read(ctx, a.store, table.ErasedEndsKey(id), 0, -1, func(b []byte) (erasedEnds, error) {
+		body, err := unseal(b)
+		if err != nil {
+			return nil, err
+		}
+		if len(body)%erasedEndSize != erasedEndsHeader {
+			return nil, table.ErrMalformed
+		}
+		return body, nil
+	})
 }
 
 // ErasedEnd returns where a stream ended in an erased table, unless it never wrote to it.

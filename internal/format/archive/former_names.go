@@ -11,14 +11,27 @@ import (
 // generationEntry is no table's name. Its line of the object has the generation, which the checksum thus covers.
 const generationEntry = "/generation"
 
+// ReadFormerNames reads an object that lists such names. They are not sound if it is missing or damaged.
+func ReadFormerNames(ctx context.Context, objects store.Store, key string) (_ table.FormerNames, sound bool, _ error) {
+	names, err := store.Read(ctx, objects, key, 0, -1, func(b []byte) (table.FormerNames, error) {
+		names, ok := table.ParseFormerNames(b)
+		if !ok {
+			return nil, table.ErrMalformed
+		}
+		return names, nil
+	})
+	if IsDamage(err) {
+		return nil, false, nil
+	}
+	return names, err == nil, err
+}
+
 // FormerNames returns all the names that a table gave up before some generation. That is 0 if their object is missing or damaged.
 func (a *Archive) FormerNames(ctx context.Context, id table.ID) (_ table.FormerNames, until uint64, _ error) {
-	body, err := a.store.Get(ctx, table.FormerNamesKey(id), 0, -1)
-	if err != nil && !IsDamage(err) {
+	names, ok, err := ReadFormerNames(ctx, a.store, table.FormerNamesKey(id))
+	if err != nil {
 		return nil, 0, err
-	}
-	names, ok := table.ParseFormerNames(body)
-	if !ok {
+	} else if !ok {
 		return table.FormerNames{}, 0, nil
 	}
 	until = uint64(names[generationEntry])

@@ -263,19 +263,10 @@ func (a *Archive) IsLost(ctx context.Context, f table.File) (bool, error) {
 
 // ReadWrite returns a write's bytes, having checked them.
 func (a *Archive) ReadWrite(ctx context.Context, f table.File) ([]byte, error) {
-	check := func(b []byte) error {
+	return store.ReadChecked(ctx, a.store, f.Object, f.Offset, f.Length, func(b []byte) error {
 		if table.Checksum(b) != f.Checksum {
 			return store.ErrDamaged
 		}
 		return nil
-	}
-	var err error
-	for range readAttempts { // The damage may have happened on the way.
-		var b []byte
-		b, err = a.store.Get(store.WithCheck(ctx, check), f.Object, f.Offset, f.Length)
-		if err = cmp.Or(err, check(b)); !IsDamage(err) {
-			return b, err
-		}
-	}
-	return nil, err
+	})
 }

@@ -12,14 +12,7 @@ func ReadLog(ctx context.Context, objects store.Store, key string, offset, size 
 	if size <= offset {
 		return log, nil
 	}
-	sound := store.WithCheck(ctx, func(b []byte) error {
-		_, err := table.ParseLog(b)
-		return err
-	})
-	body, err := objects.Get(sound, key, offset, size-offset)
-	if err == nil {
-		log, err = table.ParseLog(body)
-	}
+	log, err := store.Read(ctx, objects, key, offset, size-offset, table.ParseLog)
 	if IsDamage(err) {
 		return table.Log{}, nil
 	}

@@ -450,7 +450,7 @@ func (r *roller) unlisted(ctx context.Context, t *rolled, manifests ...*archive.
 		}
 		var failed error
 		f, err := rows.Describe(t.objects[key], func(offset, length int64) (b []byte, _ error) {
-			b, failed = r.store.Get(ctx, key, offset, length)
+			b, failed = store.ReadTwice(ctx, r.store, key, offset, length)
 			return b, failed
 		})
 		if failed != nil && !errors.Is(failed, store.ErrDamaged) {

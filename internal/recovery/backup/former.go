@@ -120,11 +120,10 @@ func (s *sources) predatesNote(id table.ID, note *store.Object) bool {
 // releasesOfErased is releases for a table that is erased.
 func (r *roller) releasesOfErased(ctx context.Context, id table.ID) (releases []catalog.Release, _ error) {
 	note := r.drops.erased[id]
-	body, err := r.store.Get(ctx, note.Key, 0, -1)
-	if err != nil && !archive.IsDamage(err) {
+	names, ok, err := archive.ReadFormerNames(ctx, r.store, note.Key)
+	if err != nil {
 		return nil, err
 	}
-	names, ok := table.ParseFormerNames(body)
 	predates := r.sources.predatesErasure(names)
 	if !ok {
 		predates = r.sources.predatesNote(id, note)
@@ -132,7 +131,7 @@ func (r *roller) releasesOfErased(ctx context.Context, id table.ID) (releases []
 	if _, erased := r.sources.noted(id); erased && !predates {
 		return nil, nil
 	}
-	if !ok || err != nil {
+	if !ok {
 		names = table.FormerNames{table.UnknownNames: r.epoch - min(r.epoch, table.NameEpochs)} // No table is erased sooner after its drop.
 	}
 	for name, epoch := range names {

@@ -184,7 +184,7 @@ func (r *roller) lostChanges(ctx context.Context, t *rolled) (lost []table.Chang
 		landed[undone(record.Change)] = record.Version
 	}
 	for _, key := range keys {
-		note, err := r.store.Get(ctx, key, 0, -1)
+		note, err := store.ReadTwice(ctx, r.store, key, 0, -1)
 		if err != nil && !archive.IsDamage(err) {
 			return nil, err
 		}

@@ -45,7 +45,7 @@ func (s *sources) addOverwritten(ctx context.Context, objects store.Store, clust
 	for o, err := range objects.List(ctx, overwrittenPrefix, "") {
 		var file []byte
 		if err == nil {
-			file, err = objects.Get(ctx, o.Key, 0, -1)
+			file, err = store.ReadTwice(ctx, objects, o.Key, 0, -1) // The operator is told to delete it if it seems damaged.
 		}
 		if err != nil {
 			return err
@@ -75,6 +75,9 @@ func (s *sources) followPackMoves(ctx context.Context, objects store.Store, all 
 	for move, err := range objects.List(ctx, table.PackMovesPrefix, table.PackMovesPrefix+s.newest().position().String()) {
 		if note = move.Key; err == nil {
 			list, err = objects.Get(ctx, note, 0, -1)
+		}
+		if err == nil && !settingslog.HasSignedName(s.keys, all.Cluster, note, list) { // The damage may have happened on the way.
+			list, err = store.ReadTwice(ctx, objects, note, 0, -1)
 		}
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -49,7 +50,7 @@ func (r *roller) findWitness(ctx context.Context, t *rolled) error {
 
 // findNeededPacks takes the note that a replay has left when it withheld t for a damaged pack.
 func (r *roller) findNeededPacks(ctx context.Context, t *rolled, note string) error {
-	list, err := r.store.Get(ctx, note, 0, -1)
+	list, err := store.ReadTwice(ctx, r.store, note, 0, -1)
 	if archive.IsDamage(err) {
 		list = []byte(note)
 	} else if err != nil {
@@ -84,7 +85,7 @@ func (p publication) newer(key string) publication {
 
 // rowsShownBy returns how many rows the last snapshot of a publication has. It reads only what Iceberg's specification defines.
 func (r *roller) rowsShownBy(ctx context.Context, key string) (rows int64, known bool, _ error) {
-	body, err := r.store.Get(ctx, key, 0, -1)
+	body, err := store.ReadTwice(ctx, r.store, key, 0, -1)
 	if err != nil && !archive.IsDamage(err) {
 		return 0, false, err
 	}

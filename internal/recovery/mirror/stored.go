@@ -34,14 +34,13 @@ func putCompressed(ctx context.Context, s store.Store, key string, body []byte) 
 }
 
 func getCompressed(ctx context.Context, s store.Store, key string) ([]byte, error) {
-	body, err := s.Get(ctx, key, 0, -1)
-	if err != nil {
-		return nil, err
-	}
-	if body, err = decoder().DecodeAll(body, nil); err != nil {
-		return nil, fmt.Errorf("%s: %w: %w", key, store.ErrDamaged, err)
-	}
-	return body, nil
+	return store.Read(ctx, s, key, 0, -1, func(b []byte) ([]byte, error) {
+		body, err := decoder().DecodeAll(b, nil)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w: %w", key, store.ErrDamaged, err)
+		}
+		return body, nil
+	})
 }
 
 // stored is such an object that the head's signature vouches for.

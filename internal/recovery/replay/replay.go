@@ -21,8 +21,6 @@ const (
 	packsAtOnce = 256
 	// firstBytes of a pack hold the index of some 400 writes. A longer one takes a second request.
 	firstBytes = 32 << 10
-	// readTries is how often an index is read before it counts as damaged.
-	readTries = 3
 )
 
 // Found is what the last packs hold.
@@ -80,16 +78,14 @@ func list(ctx context.Context, s store.Store, from table.Position, found func(st
 // or when its upload was cut short and the one pack store that has it has gone away.
 func Read(ctx context.Context, s store.Store, pack store.Object) ([]table.Convoy, error) {
 	convoys, err := readStart(ctx, s, pack)
-	// The damage may have happened on the way, and with pack stores the listed size may be that of a damaged copy.
-	for tries := 1; tries < readTries && archive.IsDamage(err); tries++ {
-		if errors.Is(err, store.ErrNotFound) {
-			if listed, err := isListed(ctx, s, pack.Key); !listed {
-				return nil, err
-			}
-		}
-		var b []byte
-		if b, err = s.Get(store.WithCheck(ctx, func(b []byte) error { _, err := table.ParseIndex(pack.Key, b); return err }), pack.Key, 0, -1); err == nil {
-			convoys, err = table.ParseIndex(pack.Key, b)
+	if !archive.IsDamage(err) {
+		return convoys, err
+	}
+	// With pack stores the listed size may be that of a damaged copy, so the verdict is on the whole pack.
+	convoys, err = store.Read(ctx, s, pack.Key, 0, -1, func(b []byte) ([]table.Convoy, error) { return table.ParseIndex(pack.Key, b) })
+	if errors.Is(err, store.ErrNotFound) {
+		if listed, err := isListed(ctx, s, pack.Key); !listed {
+			return nil, err
 		}
 	}
 	return convoys, err

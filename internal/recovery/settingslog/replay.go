@@ -139,14 +139,18 @@ func (r Reader) openAfter(ctx context.Context, all []object, from Position) (ste
 }
 
 func (r Reader) open(ctx context.Context, o object) (opened, error) {
-	body, err := r.Store.Get(ctx, o.Key, 0, -1)
-	if err != nil && !archive.IsDamage(err) {
+	body, err := store.ReadChecked(ctx, r.Store, o.Key, 0, -1, func(b []byte) error {
+		if end := len(b) - sealSize; end < 0 || sha256.Sum256(b[:end]) != [sha256.Size]byte(b[end:]) {
+			return store.ErrDamaged
+		}
+		return nil
+	})
+	if archive.IsDamage(err) {
+		return opened{o, damaged, nil}, nil
+	} else if err != nil {
 		return opened{}, err
 	}
 	end := len(body) - sealSize
-	if err != nil || end < 0 || sha256.Sum256(body[:end]) != [sha256.Size]byte(body[end:]) {
-		return opened{o, damaged, nil}, nil
-	}
 	digest, signature := body[end:end+sha256.Size], body[end+sha256.Size:]
 	if slices.ContainsFunc(r.Keys, func(k Key) bool { return hmac.Equal(k.seal(r.Cluster, o.name).sign(digest), signature) }) {
 		return opened{o, signed, body[:end]}, nil

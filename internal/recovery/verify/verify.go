@@ -253,8 +253,8 @@ func (c *checker) checkWrite(ctx context.Context, w *table.Write) error {
 		}
 		return nil
 	}
-	b, err := c.store.Get(store.WithCheck(ctx, check), w.File.Object, w.File.Offset, w.File.Length)
-	if err = cmp.Or(err, check(b)); err != nil {
+	b, err := store.ReadChecked(ctx, c.store, w.File.Object, w.File.Offset, w.File.Length, check)
+	if err != nil {
 		return err
 	}
 	if w.Rows+w.Rejects == 0 {

@@ -1,15 +1,22 @@
 package iceberg
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// All that this package stores can be made again. This file notices when it must be.
+// What this package stores can be made again, except for the past of a lasting chain (lasting.go). This file notices when it must be.
+// A draft does without a damaged part of such a past only once it has shown that the object is damaged, and not just the store's answers.
 
 // sealed is a publication in its stored form. A store may keep no checksums, and one wrong bit can give an engine wrong rows.
 type sealed struct {
@@ -22,6 +29,16 @@ type sealed struct {
 func (s *Server) seal(p *publication) (sealed, error) {
 	b, err := json.Marshal(p)
 	return sealed{b, new(table.Checksum(b)), s.url("")}, err
+}
+
+// readSealed returns the publication in an object. One from before the store was moved counts as damaged.
+func (s *Server) readSealed(ctx context.Context, key string) (*publication, error) {
+	return store.Read(ctx, s.cfg.Store, key, 0, -1, func(file []byte) (*publication, error) {
+		if p := s.unseal(file); p != nil {
+			return p, nil
+		}
+		return nil, fmt.Errorf("%s: %w, or the store has moved", key, store.ErrDamaged)
+	})
 }
 
 // unseal returns nil if a metadata file is damaged, or is from before the store was moved.
@@ -37,6 +54,83 @@ func (s *Server) unseal(file []byte) (p *publication) {
 		p.Lasting.timeIsUp = s.cfg.MustErase
 	}
 	return p
+}
+
+// spare returns the copy of p for its numbered metadata file. That file outlives erasure, so the copy has no bounds, which are values.
+func (p *publication) spare() *publication {
+	spare := *p
+	spare.Appended = slices.Clone(p.Appended)
+	for i := range spare.Appended {
+		f := &spare.Appended[i]
+		f.Columns = slices.Clone(f.Columns)
+		for j := range f.Columns {
+			f.Columns[j].Lower, f.Columns[j].Upper = nil, nil
+		}
+	}
+	return &spare
+}
+
+// findSpare gives p the publication in a numbered metadata file, since its own is missing or damaged.
+// If the newest file is missing, no reader has been shown that publication, and the one before will do.
+func (s *Server) findSpare(ctx context.Context, p *published, newest int) error {
+	key := metadataKey(p.id, newest)
+	spare, err := s.readSealed(ctx, key)
+	if errors.Is(err, store.ErrNotFound) {
+		key = metadataKey(p.id, newest-1)
+		spare, err = s.readSealed(ctx, key)
+	}
+	if err != nil {
+		return p.noteLoss(key, err)
+	}
+	snap, err := s.cfg.Catalog.ReadID(ctx, p.id, noTail)
+	if errors.Is(err, table.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// Garbage collection has then taken its state on purpose, and its files too.
+	if overdue, err := s.isOverdue(ctx, spare, table.Epoch(servable(snap.Epoch))); overdue || err != nil {
+		return err
+	}
+	p.publication, p.isSpare = spare, true
+	return nil
+}
+
+// noteLoss takes the error of a read of an object with a publication, and returns it unless that is missing or damaged.
+func (p *published) noteLoss(key string, err error) error {
+	if errors.Is(err, store.ErrDamaged) {
+		p.damaged = append(p.damaged, key)
+	} else if !errors.Is(err, store.ErrNotFound) {
+		return err
+	}
+	return nil
+}
+
+var errDamagedAnswers = errors.New("the store has given damaged answers for sound objects")
+
+// doWithoutSealed notes that the draft goes on without the publication in an object.
+func (d *draft) doWithoutSealed(key string) {
+	d.givenUp = append(d.givenUp, func(ctx context.Context) error {
+		_, err := d.server.readSealed(ctx, key)
+		return err
+	})
+}
+
+// confirmDamage follows the upload. It fails unless the store gives a sound answer for the draft's own state, and after that still none for what is given up.
+func (d *draft) confirmDamage(ctx context.Context) error {
+	if len(d.givenUp) == 0 {
+		return nil
+	}
+	own := stateKey(d.Stem)
+	if body, err := d.server.cfg.Store.Get(ctx, own, 0, -1); err != nil || !bytes.Equal(body, d.objects[own]) {
+		return cmp.Or(err, errDamagedAnswers)
+	}
+	for _, read := range d.givenUp {
+		if err := read(ctx); !archive.IsDamage(err) {
+			return cmp.Or(err, errDamagedAnswers)
+		}
+	}
+	return nil
 }
 
 // rememberedInspections counts tables. A node that publishes more looks at them in every round.
@@ -59,8 +153,10 @@ func (s *Server) inspect(ctx context.Context, p *published, now table.Epoch) (co
 	}
 	since := p.publication.sinceBase()
 	files, err := s.filesOfBase(ctx, &since[0])
-	if err != nil || int64(len(files)) != since[0].Added.Files {
-		return incomplete, err
+	if archive.IsDamage(err) {
+		return incomplete, nil
+	} else if err != nil {
+		return readable, err
 	}
 	for _, f := range p.publication.Appended {
 		files[f.Object] = true

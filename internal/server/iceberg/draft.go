@@ -28,6 +28,8 @@ type draft struct {
 	awaitDead func() error   // Until it has returned, Removed and removing lack the dead rows.
 	after     uint64         // the version up to which its parent's snapshots reach
 	unerased  table.Epoch    // see the function of that name
+	// givenUp has a read of each object that the draft does without, as damaged. See confirmDamage.
+	givenUp []func(context.Context) error
 	drafting
 }
 
@@ -254,12 +256,15 @@ func (d *draft) upload(ctx context.Context) (err error) {
 	if d.objects[stateKey(d.Stem)], err = json.Marshal(stored); err != nil {
 		return err
 	}
-	g, ctx := contain.WithContext(ctx)
+	g, uploading := contain.WithContext(ctx)
 	for _, uploaded := range d.uploads {
 		g.Go(uploaded)
 	}
 	for key, body := range d.objects {
-		g.Go(func() error { return d.server.cfg.Store.Put(ctx, key, body) })
+		g.Go(func() error { return d.server.cfg.Store.Put(uploading, key, body) })
 	}
-	return g.Wait()
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	return d.confirmDamage(ctx)
 }

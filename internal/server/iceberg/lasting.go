@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +13,7 @@ import (
 	spec "github.com/apache/iceberg-go"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -140,7 +143,13 @@ func (d *draft) noteLasting(ctx context.Context, s *snapshot, files []table.Data
 		s.Base.Ends = d.firstEpoch(ctx, since[0].Base.Epoch)
 	}
 	had, err := d.server.filesOfBase(ctx, &since[0])
-	if err != nil {
+	if archive.IsDamage(err) { // If so, no engine can read that base, and it needs no file.
+		last := since[0]
+		d.givenUp = append(d.givenUp, func(ctx context.Context) error {
+			_, err := d.server.filesOfBase(ctx, &last)
+			return err
+		})
+	} else if err != nil {
 		return err
 	}
 	for i := range files {
@@ -178,22 +187,34 @@ func (d *draft) firstEpoch(ctx context.Context, earlier table.Epoch) table.Epoch
 	return earlier
 }
 
-// filesOfBase reads a base's manifest. If that is damaged, no engine can read the base, so it needs no file.
+// filesOfBase reads a base's manifest.
 func (s *Server) filesOfBase(ctx context.Context, b *snapshot) (map[string]bool, error) {
-	files := map[string]bool{}
 	if b.Added.Files == 0 {
+		return map[string]bool{}, nil
+	}
+	key, id, count, checksum := b.Stem+manifestSuffix, b.ID, b.Added.Files, b.Base.ManifestChecksum
+	parse := func(body []byte) (map[string]bool, error) {
+		files := map[string]bool{}
+		if checksum == 0 || checksum == table.Checksum(body) {
+			described := spec.NewManifestFile(formatVersion, "", int64(len(body)), 0, id).Build()
+			entries, _ := spec.ReadManifest(described, bytes.NewReader(body), false) // Then some are missing.
+			for _, e := range entries {
+				files[strings.TrimPrefix(e.DataFile().FilePath(), s.url(""))] = true
+			}
+		}
+		if int64(len(files)) != count {
+			return nil, fmt.Errorf("%s: %w", key, store.ErrDamaged)
+		}
 		return files, nil
 	}
-	body, err := s.cfg.Store.Get(ctx, b.Stem+manifestSuffix, 0, -1)
-	if err != nil && !archive.IsDamage(err) {
+	if checksum != 0 {
+		return store.Read(ctx, s.cfg.Store, key, 0, -1, parse)
+	}
+	body, err := store.ReadTwice(ctx, s.cfg.Store, key, 0, -1)
+	if err != nil {
 		return nil, err
 	}
-	described := spec.NewManifestFile(formatVersion, "", int64(len(body)), 0, b.ID).Build()
-	entries, _ := spec.ReadManifest(described, bytes.NewReader(body), false)
-	for _, e := range entries {
-		files[strings.TrimPrefix(e.DataFile().FilePath(), s.url(""))] = true
-	}
-	return files, nil
+	return parse(body)
 }
 
 // swapLasting moves a pointer to a draft. Garbage collection must find it there before the draft's files can be due, however long this node has paused.
@@ -203,10 +224,14 @@ func (d *draft) swapLasting(ctx context.Context, key string, old, next []byte) (
 
 // Needs returns a test of whether a table's lasting snapshots need one of its objects. It holds for those that
 // have been garbage otherwise for a whole grace period before the call, since no later publication can bring those in.
+// It fails while damage hides what they need. The next base ends that, and every removal brings one.
 func (s *Server) Needs(ctx context.Context, id table.ID, now table.Epoch) (func(key string) bool, error) {
 	// A snapshot's files outlive its place in the list, for whoever is still reading it.
 	n := needs{now: table.Epoch(servable(now)), objects: map[string]bool{}, stems: map[string]bool{}}
 	published, err := s.findPublished(ctx, id)
+	if err == nil && published.isUnknown() {
+		err = fmt.Errorf("%s: %w", published.damaged[0], store.ErrDamaged)
+	}
 	if err == nil && (published.Stem != "" || published.adopted) {
 		err = s.addNeeds(ctx, &n, published.publication, table.PublishedSetting(id), published.stored)
 	}
@@ -217,8 +242,8 @@ func (s *Server) Needs(ctx context.Context, id table.ID, now table.Epoch) (func(
 	if !strings.HasSuffix(string(pointer), lastingMark) {
 		return n.has, err
 	}
-	loaded, err := s.fetch(ctx, id, string(pointer))
-	if err == nil {
+	loaded, err := s.recall(ctx, id, string(pointer))
+	if err == nil || errors.Is(err, store.ErrNotFound) {
 		err = s.addNeeds(ctx, &n, loaded, pointerKey(id), pointer)
 	}
 	return n.has, err
@@ -235,7 +260,7 @@ func (s *Server) addNeeds(ctx context.Context, n *needs, p *publication, key str
 		}
 		newest := &p.sinceBase()[0]
 		files, err := s.filesOfBase(ctx, newest)
-		if n.add(p, files); err != nil || int64(len(files)) == newest.Added.Files {
+		if n.add(p, files); !errors.Is(err, store.ErrNotFound) {
 			return err
 		}
 	}

@@ -88,7 +88,7 @@ func (d *draft) addManifestsAs(files []file, infix string, forWriters bool) erro
 		manifests, d.objects[newest.Stem+infix+manifestSuffix] = append(manifests, written), manifest.Bytes()
 	}
 	if newest.Base != nil && infix == "" {
-		newest.Base.ManifestSize = int64(manifest.Len())
+		newest.Base.ManifestSize, newest.Base.ManifestChecksum = int64(manifest.Len()), table.Checksum(manifest.Bytes())
 	} else if newest.Base != nil {
 		newest.Base.WritersManifestSize = int64(manifest.Len())
 	}

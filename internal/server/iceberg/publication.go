@@ -142,6 +142,8 @@ type base struct {
 
 	// Only a lasting one needs the rest. Made is in Unix microseconds.
 	Made int64 `json:"made,omitempty"`
+	// ManifestChecksum is 0 if an earlier release has made the base, or has continued its chain.
+	ManifestChecksum uint32 `json:"manifest_checksum,omitempty"`
 	// Unless they are 0, values were removed from the epoch Ends on that the snapshots before it show, and from Holds on that its own files have.
 	Ends  table.Epoch `json:"ends,omitempty"`
 	Holds table.Epoch `json:"holds,omitempty"`

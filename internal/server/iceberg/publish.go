@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -90,21 +91,24 @@ func (s *Server) current(ctx context.Context, id table.ID, now table.Epoch) (*pu
 	return p, pointer, err
 }
 
-// fetch returns a publication, or nil if the store has lost it.
+// fetch returns a publication, or nil if the store has lost it. Whoever would end a lasting chain for that must use recall.
 func (s *Server) fetch(ctx context.Context, id table.ID, stem string) (*publication, error) {
+	p, err := s.recall(ctx, id, stem)
+	if archive.IsDamage(err) {
+		return nil, nil
+	}
+	return p, err
+}
+
+// recall returns a publication from memory, or else from the store.
+func (s *Server) recall(ctx context.Context, id table.ID, stem string) (*publication, error) {
 	if p, ok := s.seen.Get(id); ok && p.Stem == stem {
 		return p, nil
 	}
 	if p, ok := s.seenPublished.Get(id); ok && p.Stem == stem {
 		return p, nil
 	}
-	state, err := s.cfg.Store.Get(ctx, stateKey(stem), 0, -1)
-	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged) {
-		return nil, nil // all of it can be made again
-	} else if err != nil {
-		return nil, err
-	}
-	return s.unseal(state), nil
+	return s.readSealed(ctx, stateKey(stem))
 }
 
 // publish publishes the head as the child of parent, unless another node first publishes
@@ -126,6 +130,9 @@ func (s *Server) publish(ctx context.Context, id table.ID, wanted uint64, parent
 			continue
 		}
 		if err == nil {
+			if stem := string(pointer); parent == nil && strings.HasSuffix(stem, lastingMark) {
+				d.doWithoutSealed(stateKey(stem))
+			}
 			err = d.upload(ctx)
 			for range len(d.objects) + len(d.uploads) {
 				s.puts.Reserve() // which the next load waits for

@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -79,6 +80,8 @@ func (p publishedPointer) marshal() []byte {
 type numberedMetadata struct {
 	tableMetadata
 	Stem string `json:"turntable-stem"`
+	// sealed is its spare. Earlier releases stored none.
+	sealed
 }
 
 // published is how far that chain has got.
@@ -90,43 +93,73 @@ type published struct {
 	publication *publication // or nil
 	// adopted says that the store was ahead of the catalog, as after a restore. The table may have lost the version that it shows.
 	adopted bool
+	// isSpare says that the publication is a spare, which serves only as a parent. It may be older than Stem.
+	isSpare bool
+	damaged []string // the keys of the objects that should have had it
 }
 
-// getIfSound returns nil for an object that is missing or damaged.
-func (s *Server) getIfSound(ctx context.Context, key string) ([]byte, error) {
+// isUnknown reports whether damage hides the newest publication.
+func (p *published) isUnknown() bool {
+	return len(p.damaged) > 0 && (p.publication == nil || p.publication.Stem != p.Stem)
+}
+
+// readHint returns a table's version hint, or 0 if that is missing or damaged. It has no checksum, so any but the expected one is read twice.
+func (s *Server) readHint(ctx context.Context, id table.ID, expected int) (int, error) {
+	key := metadataFolder(id) + hintFile
 	body, err := s.cfg.Store.Get(ctx, key, 0, -1)
-	if archive.IsDamage(err) {
-		return nil, nil
+	if err == nil && string(body) != strconv.Itoa(expected) {
+		body, err = store.ReadTwice(ctx, s.cfg.Store, key, 0, -1)
 	}
-	return body, err
+	if err != nil && !archive.IsDamage(err) {
+		return 0, err
+	}
+	hint, _ := strconv.Atoi(string(body))
+	return hint, nil
+}
+
+// readStem returns the stem in a numbered metadata file.
+func (s *Server) readStem(ctx context.Context, key string) (string, error) {
+	return store.Read(ctx, s.cfg.Store, key, 0, -1, func(body []byte) (string, error) {
+		var file struct {
+			Stem string `json:"turntable-stem"` // as in numberedMetadata
+		}
+		if json.Unmarshal(body, &file) != nil || file.Stem == "" {
+			return "", fmt.Errorf("%s: %w", key, store.ErrDamaged)
+		}
+		return file.Stem, nil
+	})
 }
 
 func (s *Server) findPublished(ctx context.Context, id table.ID) (p published, err error) {
 	if p, err = s.readPointer(ctx, id); p.stored == nil {
 		return p, err
 	}
-	hint, err := s.getIfSound(ctx, metadataFolder(id)+hintFile)
-	p.hint, _ = strconv.Atoi(string(hint))
-	last := p.hint
-	if err == nil && last == 0 { // Readers go on from the hint to the last number, so no file may be left above it.
-		var numbers []int
-		numbers, err = s.metadataNumbers(ctx, id)
-		last = slices.Max(append(numbers, 0))
+	if p.hint, err = s.readHint(ctx, id, p.Number); err != nil {
+		return p, err
 	}
-	if last > p.Number {
-		var body []byte
-		var file struct {
-			Stem string `json:"turntable-stem"` // as in numberedMetadata
+	// Only a metadata file shows that the store is ahead. Readers go on from the hint to the last number, so none may be left above it.
+	if p.hint == 0 || p.hint > p.Number {
+		numbers, err := s.metadataNumbers(ctx, id)
+		if last := slices.Max(append(numbers, 0)); last > p.Number {
+			p.Number, p.adopted = last, true
+			p.Stem, err = s.readStem(ctx, metadataKey(id, last))
+			err = p.noteLoss(metadataKey(id, last), err)
 		}
-		body, err = s.getIfSound(ctx, metadataKey(id, last))
-		_ = json.Unmarshal(body, &file) // Without it the chain begins anew.
-		p.Number, p.Stem, p.adopted = last, file.Stem, true
+		if err != nil {
+			return p, err
+		}
 	}
-	if err == nil && p.Stem != "" {
-		p.publication, err = s.fetch(ctx, id, p.Stem)
+	newest := p.Number
+	if p.hint > p.Number { // A hint is replaced only by a higher one.
+		p.Number, p.adopted = p.hint, true
 	}
-	if p.publication != nil {
+	if p.Stem == "" {
+		return p, nil
+	}
+	if p.publication, err = s.recall(ctx, id, p.Stem); err == nil {
 		s.seenPublished.Add(id, p.publication, 1)
+	} else if err = p.noteLoss(stateKey(p.Stem), err); err == nil {
+		err = s.findSpare(ctx, &p, newest)
 	}
 	return p, err
 }
@@ -164,7 +197,7 @@ func (s *Server) Publish(ctx context.Context, id table.ID) error {
 // extendPublished takes the first two steps, unless there is nothing new.
 func (s *Server) extendPublished(ctx context.Context, p *published, snap *table.Snapshot) error {
 	parent := p.publication
-	if p.adopted && parent != nil {
+	if (p.adopted || p.isSpare) && parent != nil {
 		if err := s.checkVersionKept(ctx, snap, path.Base(parent.Stem)); errors.Is(err, errLapsed) {
 			parent = nil
 		} else if err != nil {
@@ -177,7 +210,7 @@ func (s *Server) extendPublished(ctx context.Context, p *published, snap *table.
 	} else if found == moved {
 		parent = nil
 	}
-	if !p.adopted && found == readable && parent.serves(snap.Head.Version, snap.Epoch) {
+	if !p.adopted && !p.isSpare && found == readable && parent.serves(snap.Head.Version, snap.Epoch) {
 		return nil
 	}
 	release, err := s.publishing.Await(ctx, 1)
@@ -186,9 +219,14 @@ func (s *Server) extendPublished(ctx context.Context, p *published, snap *table.
 	}
 	defer release()
 	// All its ids are drawn, since a reader's place in the other chain must not be found in this one.
-	d, err := s.draft(ctx, snap, parent, drawID(), drafting{published: true, mend: found == incomplete})
+	d, err := s.draft(ctx, snap, parent, drawID(), drafting{published: true, mend: found == incomplete || p.isSpare})
 	if err != nil {
 		return err
+	}
+	if p.isUnknown() {
+		for _, key := range p.damaged {
+			d.doWithoutSealed(key)
+		}
 	}
 	if err := d.upload(ctx); err != nil {
 		return err
@@ -202,7 +240,7 @@ func (s *Server) extendPublished(ctx context.Context, p *published, snap *table.
 	if won, err := d.swapLasting(ctx, table.PublishedSetting(p.id), p.stored, next.marshal()); !won {
 		return cmp.Or(err, errOvertaken)
 	}
-	p.publishedPointer, p.stored, p.publication = next, next.marshal(), d.publication
+	p.publishedPointer, p.stored, p.publication, p.isSpare = next, next.marshal(), d.publication, false
 	return nil
 }
 
@@ -254,7 +292,11 @@ func (s *Server) announce(ctx context.Context, p *published) error {
 	if p.hint == p.Number {
 		return nil
 	}
-	body, err := json.Marshal(numberedMetadata{s.publishedMetadata(p.publication), p.Stem})
+	spare, err := s.seal(p.publication.spare())
+	if err != nil {
+		return err
+	}
+	body, err := json.Marshal(numberedMetadata{s.publishedMetadata(p.publication), p.Stem, spare})
 	if err != nil {
 		return err
 	}
@@ -323,8 +365,8 @@ func (s *Server) withdraw(ctx context.Context, p *published) error {
 
 // stopLasting lets the other chain die of age again.
 func (s *Server) stopLasting(ctx context.Context, snap *table.Snapshot) error {
-	p, _, err := s.current(ctx, snap.ID, snap.Epoch)
-	if p != nil && p.Lasting != nil && !snap.Root.Erased {
+	pointer, err := s.cfg.Catalog.Setting(ctx, pointerKey(snap.ID))
+	if strings.HasSuffix(string(pointer), lastingMark) && !snap.Root.Erased {
 		_, err = s.load(ctx, *snap, false)
 	}
 	return err
@@ -339,7 +381,7 @@ func (s *Server) loadPublished(r *http.Request, t *table.Snapshot, name string) 
 	if err == nil && p.adopted { // The hint has probably just overtaken the pointer that was read.
 		p, err = s.findPublished(r.Context(), t.ID)
 	}
-	if err == nil && (p.publication == nil || p.adopted) {
+	if err == nil && (p.publication == nil || p.adopted || p.isSpare) {
 		err = errors.New("the table is about to be published")
 	}
 	if err == nil {
