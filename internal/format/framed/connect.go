@@ -72,10 +72,12 @@ type connectSchema struct {
 	Items      *connectSchema    `json:"items"`
 	Values     *connectSchema    `json:"values"`
 	Parameters map[string]string `json:"parameters"`
+	Optional   bool              `json:"optional"`
 	Default    json.RawMessage   `json:"default"`
 
 	is      connectType // in place of Name
 	byField map[string]*connectSchema
+	place   int32 // among its struct's Fields, from 1 on
 }
 
 func (s *connectSchema) field(name string) *connectSchema {
@@ -84,8 +86,8 @@ func (s *connectSchema) field(name string) *connectSchema {
 	}
 	if s.byField == nil && len(s.Fields) > 0 {
 		s.byField = map[string]*connectSchema{}
-		for _, f := range slices.DeleteFunc(s.Fields, func(f *connectSchema) bool { return f == nil }) {
-			s.byField[f.Field] = f
+		for i, f := range slices.DeleteFunc(s.Fields, func(f *connectSchema) bool { return f == nil }) {
+			s.byField[f.Field], f.place = f, int32(i+1)
 		}
 	}
 	return s.byField[name]
