@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -131,6 +132,30 @@ func (d *draft) confirmDamage(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// NeedsOrMends is Needs, but publishes the table anew if damage hides the answer. Erasure can't wait for the rule's next time,
+// and the node that publishes may not notice, since it has the state in memory.
+func (s *Server) NeedsOrMends(ctx context.Context, id table.ID, now table.Epoch) (func(key string) bool, error) {
+	needed, err := s.Needs(ctx, id, now)
+	if !errors.Is(err, store.ErrDamaged) {
+		return needed, err
+	}
+	s.inspected.Remove(id)
+	failed := errors.Join(s.Publish(ctx, id), s.renewLoaded(ctx, id)) // It may be only an outside catalog that fails.
+	if needed, err = s.Needs(ctx, id, now); err != nil {
+		return nil, errors.Join(err, failed)
+	}
+	return needed, nil
+}
+
+// renewLoaded gives a published table's chain on /iceberg a new base, if its last has aged.
+func (s *Server) renewLoaded(ctx context.Context, id table.ID) error {
+	snap, err := s.cfg.Catalog.ReadID(catalog.Showing(ctx), id, 0)
+	if err == nil && ruleOf(&snap.Root) != (table.Publishing{}) {
+		_, err = s.load(store.WithPurpose(ctx, store.Freeing), snap, false)
+	}
+	return err
 }
 
 // rememberedInspections counts tables. A node that publishes more looks at them in every round.

@@ -224,7 +224,7 @@ func (d *draft) swapLasting(ctx context.Context, key string, old, next []byte) (
 
 // Needs returns a test of whether a table's lasting snapshots need one of its objects. It holds for those that
 // have been garbage otherwise for a whole grace period before the call, since no later publication can bring those in.
-// It fails while damage hides what they need. The next base ends that, and every removal brings one.
+// It fails while damage hides what they need. See NeedsOrMends.
 func (s *Server) Needs(ctx context.Context, id table.ID, now table.Epoch) (func(key string) bool, error) {
 	// A snapshot's files outlive its place in the list, for whoever is still reading it.
 	n := needs{now: table.Epoch(servable(now)), objects: map[string]bool{}, stems: map[string]bool{}}
