@@ -23,7 +23,6 @@ import (
 const (
 	maxNoteSize = 16 << 10
 	noteWait    = 8 * time.Second
-	noteTries   = 3
 )
 
 // note is the body of a request for one, and of the answer. A Note of null is none.
@@ -119,22 +118,20 @@ func (h *handler) storeNote(ctx context.Context, key string, text []byte) error 
 // fetchNote fails with store.ErrDamaged only after several tries, since the damage may be in one answer alone.
 // A note of an earlier release has no checksum, and is believed once two answers agree.
 func (h *handler) fetchNote(ctx context.Context, key string) ([]byte, error) {
-	var unsealed [][]byte
-	for range noteTries {
-		stored, err := h.LoadNotes.Get(ctx, key, 0, -1)
-		if err != nil && !errors.Is(err, store.ErrDamaged) {
-			return nil, err
-		}
-		text := bytes.TrimRight(stored, " \t\r\n")
-		switch {
-		case err != nil || !json.Valid(text):
-		case bytes.Equal(stored, sealNote(text)), slices.ContainsFunc(unsealed, func(earlier []byte) bool { return bytes.Equal(earlier, stored) }):
-			return text, nil
-		case len(text) == len(stored):
-			unsealed = append(unsealed, stored)
-		}
+	textOf := func(stored []byte) []byte { return bytes.TrimRight(stored, " \t\r\n") }
+	isSealed := func(stored []byte) bool { return bytes.Equal(stored, sealNote(textOf(stored))) }
+	stored, err := h.LoadNotes.Get(ctx, key, 0, -1)
+	if doubtful := err == nil && !isSealed(stored); doubtful || errors.Is(err, store.ErrDamaged) {
+		stored, err = store.ReadTwice(ctx, h.LoadNotes, key, 0, -1)
 	}
-	return nil, store.ErrDamaged
+	if err != nil {
+		return nil, err
+	}
+	text := textOf(stored)
+	if hasSeal := len(text) < len(stored); !json.Valid(text) || hasSeal && !isSealed(stored) {
+		return nil, store.ErrDamaged
+	}
+	return text, nil
 }
 
 // asWrite charges work that is done for the sake of a write as if it were one of that size.
