@@ -47,7 +47,8 @@ A second GET goes to: the manifest of a base from an earlier release, a hint tha
 | salvage: is the copy there? `ifBare`; the note of pack stores; `inspect` | Harmless. Damage costs a PUT, a later round or a new base. |
 | markers, `LastTrace`, probes with length 0 | Only the name counts, or only the time that a restore prints. |
 | the mirror's head, `fetchNear`, an engine's kept statement, `check-store`, `PutChecked` | They fail, or fall back on a checked read. Nothing is given up. |
-| `loadedColumns`, `fetchOurs`, a delete's marker, the notes of `load` | They believe any body that parses. That is a missing checksum, and not this bug. |
+| a delete's marker, the notes of `load` | They have got checksums, and use `Read` and `ReadTwice`. A note from an earlier release costs three GETs. |
+| `loadedColumns`, `fetchOurs` | They believe any body that parses. That is a missing checksum, and not this bug. |
 | the mirror's copies of small objects and notes | Not mended. On a store without checksums, a flipped bit is copied. |
 
 **Still open:** on `/iceberg` the state is the metadata file itself, and has no spare. If it rots for good, that chain begins anew. The published chain is not touched by that.

@@ -223,7 +223,7 @@ func (l *log) answer(a *attempt, p *Partition, arrived int64) error {
 	if v.expiredBelow == 0 {
 		p.Start = 0
 	} else if more && position < v.expiredBelow {
-		start := l.knownStart(client)
+		start := l.knownStart(client, 0)
 		if start.made.IsZero() || start.err != nil {
 			a.working = true
 			return start.err

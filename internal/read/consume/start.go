@@ -8,12 +8,13 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// startLife is how long a start is used if no expiry comes. It can also rise when a record before expired ones is deleted or erased.
+// startLife is how long fetches use a start if no expiry comes. It can also rise when a record before expired ones is deleted or erased.
 const startLife = 10 * time.Second
 
 // start has the position at which each partition of a log begins, once rows have expired. expired.go has the rule.
 type start struct {
 	expiredAt uint64
+	asOf      uint64 // It is of this version or a later one.
 	done      chan struct{}
 
 	// The rest is set when done is closed.
@@ -37,16 +38,17 @@ func (s *start) offset(jumps table.Jumps, partition int32, arrived int64) int64 
 	return 0
 }
 
-// knownStart begins to work the start out, unless it is known as of the view's last expiry, or that work is under way.
-func (l *log) knownStart(client limit.Client) *start {
+// knownStart begins to work the start out, unless it is known as of the view's last expiry and of a version, or that work is under way.
+func (l *log) knownStart(client limit.Client, version uint64) *start {
 	if s := l.start; s != nil {
 		age := time.Since(s.made)
 		lapsed := age > startLife || s.err != nil && age > failureLife
-		if s.made.IsZero() || s.expiredAt >= l.view.expiredAt && !lapsed {
+		current := s.expiredAt >= l.view.expiredAt && s.asOf >= version && !lapsed
+		if s.made.IsZero() || current {
 			return s
 		}
 	}
-	s := &start{expiredAt: l.view.expiredAt, done: make(chan struct{})}
+	s := &start{expiredAt: l.view.expiredAt, asOf: l.view.Head.Version, done: make(chan struct{})}
 	l.start = s
 	go func(found start) {
 		ctx, cancel := context.WithTimeout(limit.WithRequest(l.ctx, client, nil), buildWait)
@@ -65,7 +67,8 @@ func (l *log) knownStart(client limit.Client) *start {
 func (l *log) awaitStart(ctx context.Context, client limit.Client, v *view) (*start, *view, error) {
 	for {
 		l.mu.Lock()
-		s, now := l.knownStart(client), l.view
+		needed := min(v.thinnedAt, l.view.Head.Version) // Another node may have told a client the start that follows from that.
+		s, now := l.knownStart(client, needed), l.view
 		l.mu.Unlock()
 		select {
 		case <-s.done:
@@ -75,7 +78,8 @@ func (l *log) awaitStart(ctx context.Context, client limit.Client, v *view) (*st
 		l.mu.Lock()
 		sameTable := l.view.ID == now.ID
 		l.mu.Unlock()
-		if isNew := s.expiredAt >= v.expiredAt || now.ID != v.ID; sameTable && isNew {
+		current := s.expiredAt >= v.expiredAt && s.asOf >= needed
+		if isNew := current || now.ID != v.ID; sameTable && isNew {
 			return s, now, s.err
 		}
 	}

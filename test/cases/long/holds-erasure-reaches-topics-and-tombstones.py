@@ -31,6 +31,7 @@ def case():
     tables = {topic: c.call("GET", f"/v1/topics/{topic}").ok().json()["table"] for topic in TOPICS}
     c.call("PUT", "/v1/tables/dated", {"columns": [{"name": "k", "type": "binary", "required": True}, {"name": "ts", "type": "long", "required": True}, {"name": "v", "type": "binary"}],
                                       "key": ["k"], "newest_by": "ts"}).ok()
+    c.call("PUT", "/v1/topics/dated", {"table": "dated", "keys": "binary"}).ok()
     for table in [*tables.values(), "dated"]:
         c.call("PATCH", f"/v1/tables/{table}", {"publish": {"every": "1s", "keep": "1h"}})
     c.call("PATCH", f"/v1/tables/{tables['log']}", {"sort_by": ["_turntable_value"]})
