@@ -51,6 +51,11 @@ func (r *Records) Begin(record *KafkaRecord) {
 	s.KafkaRecord, s.frame, s.nanoseconds, s.hasNanoseconds = *record, nil, s.nanoseconds[:0], false
 	s.position, s.rescuedFields, s.placeLength, s.unfit = s.position+1, 0, 0, ""
 	r.noteHeaderKeys(record.Headers)
+	r.freeOfKey()
+}
+
+// freeOfKey ends HoldToKey.
+func (r *Records) freeOfKey() {
 	if r.keyed != nil {
 		r.keyed.held.named = r.keyed.held.named[:0]
 	}
@@ -78,6 +83,7 @@ func (r *Records) JSON(record []byte) error {
 	}
 	r.repeated = repeated
 	r.extraLines--
+	before := r.rows
 	for line := range bytes.Lines(record) {
 		if len(bytes.TrimSpace(line)) == 0 {
 			continue
@@ -85,6 +91,8 @@ func (r *Records) JSON(record []byte) error {
 		r.extraLines++
 		if err := r.parser.row(TrimLineEnd(line)); err != nil {
 			return err
+		} else if r.rows > before { // One key can name only one of the rows.
+			r.freeOfKey()
 		}
 	}
 	return nil
