@@ -5,4 +5,5 @@
 - **The peak day's depots leave a node that has answered nothing in the second half of a failed attempt.** It had to be silent since the attempt began to wait for a connection, so a long line kept depots at a frozen node.
 - **`checkpoints-starve-after-a-burst` and `checkpoints-starve-after-a-silent-zone`** had 22,000 and 25,000 writes a second on any machine. Both now have 0.55 of the capacity that the nodes under test show without lookups. Their faults, lengths and limits are the same.
   The zone's case was first tried at 0.6, where one run of three was normal only after 16 s. 57518ada fails both cases at 0.55, in three runs and in one. A build that is slower gets a lower load, so these cases don't guard speed.
+  Nor do they show anything on a crowded machine, where one measured 4,500 writes a second: a tail's bound is fixed, and such a load can't fill it.
 - **`TestWorkQueuesForIdleCPUButAWaitDoesNot`** and its neighbours block the share of reads, which has replaced the one queue.
