@@ -28,8 +28,9 @@ type Room struct {
 	used      int64
 	revocable map[*Hold]struct{}
 	waiting   waiters
-	asked     int64 // how many have had to wait
-	turn      int64 // of the last waiter that was served
+	asked     int64  // how many have had to wait
+	turn      int64  // of the last waiter that was served
+	served    Client // that waiter's
 }
 
 // Hold is one client's part of a room. It must be resized to 0 in the end.
@@ -161,13 +162,27 @@ func (r *Room) ask(h *Hold, n int64) (granted bool) {
 
 // next grants the first waiter's hold and returns it, if there is room.
 func (r *Room) next() *Hold {
+	r.spread()
 	if len(r.waiting) == 0 || !r.fits(r.waiting[0].Client, r.waiting[0].n, 0, r.Size, r.most(r.waiting[0])) {
 		return nil
 	}
 	h := heap.Pop(&r.waiting).(*Hold)
-	r.used, r.turn = r.used+h.n, h.turn
+	r.used, r.turn, r.served = r.used+h.n, h.turn, h.Client
 	r.track(h)
 	return h
+}
+
+// spread gives later turns to the waiters that have the same client and turn as the one that was just served. A client's
+// waiters get one turn if each asks just as another gives up, and other clients would have to wait for all of them.
+func (r *Room) spread() {
+	for later := r.turn; len(r.clients) > 1 && len(r.waiting) > 0; heap.Fix(&r.waiting, 0) {
+		h := r.waiting[0]
+		if h.Client != r.served || h.turn > r.turn {
+			return
+		}
+		later += max(h.n, 1)
+		h.turn = later
+	}
 }
 
 // giveUp takes h out of the queue, unless it has been granted meanwhile.

@@ -94,3 +94,32 @@ func TestAWaiterThatFitsPassesThoseThatDoNot(t *testing.T) {
 	}
 	t.Errorf("the reader still waits, with %d places taken", r.used)
 }
+
+// Each of the flood's waiters has given up and asked again since the last one was served, so they have all asked for one turn.
+func TestWaitersThatAskAgainDoNotHoldUpAnotherToken(t *testing.T) {
+	r, flood := &Room{Size: 1}, make([]*Hold, 100)
+	held := &Hold{Client: Client{Token: "flood"}}
+	r.ask(held, 1)
+	for range 2 {
+		for i, h := range flood {
+			if h != nil {
+				r.giveUp(h)
+			}
+			flood[i] = &Hold{Client: held.Client}
+			r.ask(flood[i], 1)
+		}
+	}
+	serve := func() *Hold {
+		r.set(held, 0)
+		held = r.next()
+		return held
+	}
+	serve()
+	depot := &Hold{Client: Client{Token: "depot"}}
+	r.ask(depot, 1)
+	for passed := 0; serve() != depot; passed++ {
+		if passed == 1 {
+			t.Fatal("the flood is served twice before another token's one request")
+		}
+	}
+}
