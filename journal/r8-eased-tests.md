@@ -14,9 +14,9 @@ The runs were on 32 cores at a load average of about 70, once each unless their 
 | 5 | the peak day's Kafka producers | [The harsher ones, in a case on one machine.](changed-tests/r8-producers-that-never-leave-a-silent-zone.md) | **Expected to fail**, with a wait of 16.8 s. Not put back at full size. |
 | 6 | the simulator's three tests of slow nodes | [They also run with the default budget.](changed-tests/r8-slow-nodes-with-the-default-budget.md) | One holds. Two are **expected to fail**, with waits of up to 126 ms where they allow 100. |
 | 7 | `make test-cuts` | [`make test-cuts-crowded` has a cluster for every core.](changed-tests/r8-the-cut-tests-crowd-each-other-again.md) | **Expected to fail** by stalls. Not yet run on 32 cores. |
-| 8 | `python-frame-doubles-between-two-releases` | [As its entry says.](changed-tests/frames-across-releases.md) | Still weaker. |
+| 8 | `python-frame-doubles-between-two-releases` | [It has the client of `143dcc3b` again.](changed-tests/r8-frames-across-releases.md) | Holds, since the bug is fixed. |
 | 9 | three cases of `load` | [Back, unchanged.](changed-tests/r8-three-cases-of-load-are-back.md) | **Expected to fail.** The files mean that as CSV. |
-| 10 | `a-lost-region-costs-no-write-that-is-sent-again` | [Writes with receipts are sent again.](changed-tests/r8-a-lost-region-sends-the-nameless-writes.md) | Holds. Nameless writes without a receipt are still left out. |
+| 10 | `a-lost-region-costs-no-write-that-is-sent-again` | [Writes with receipts are sent again, and a second case sends the others.](changed-tests/r8-a-lost-region-sends-the-nameless-writes.md) | Holds. Without a receipt it is **expected to fail**. |
 | 11 | `random-damage-costs-only-what-was-lost`, `restore-gives-up-only-what-is-lost` | [A second case takes no 422. The other was wrong, and is as strict.](changed-tests/r8-damage-without-refusals.md) | The second case is **expected to fail**. |
 | 12 | `TestNoAnswerToADepotDependsOnAnothersRows` | [Only an attempt that may have landed is an excuse.](changed-tests/r8-the-twins-excuse-only-a-lost-answer.md) | Holds. |
 | 13 | `errands-of-keyed-updates` | [It was wrong. A second case allows no gap.](changed-tests/r8-keyed-updates-without-a-gap.md) | Holds. |

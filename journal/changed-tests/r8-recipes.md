@@ -10,3 +10,7 @@
 - `TestTheManualUndoesABadDeployInAKeyedTable` expects the same rows, in the same table. With `newest_by`, one of its bad writes is a removal, which can't be undone in place.
   There it now expects a refusal that changes nothing, and then follows the manual's way out.
 - `moving-from-kafka-makes-a-compacted-topic-expire` no longer passes for a mention of the setting in the manual.
+- `a-reader-that-restarts-as-the-manual-says-misses-rows-after-a-restore` follows the manual's new step, as its first form foresaw.
+- `test_the_page_on_moving_from_kafka` keeps its checks, and also demands that the page's comparison finds two planted differences.
+
+A second reading added the last two lines. It found no wrong row that would now pass, and four ways closed to pass by the manual's words. Two tests are looser in one way: they take a refusal that changes nothing, where the undo used to go on.

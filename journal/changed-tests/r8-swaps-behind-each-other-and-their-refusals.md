@@ -11,3 +11,5 @@
 - None may be refused for anything else.
 
 The load, the timing and the seeds are unchanged. Both seeds pass, and so do the seeds 1 to 1,500.
+
+A second reading found it stricter than `7604e4e0` had left it. It allows more refusals than the first form, but only those that a holder could not foresee.

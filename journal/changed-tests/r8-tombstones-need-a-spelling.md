@@ -7,3 +7,5 @@
 - The tests of `acks=0` and of a key with two columns state their spellings.
 
 The case `a-long-key-that-looks-like-a-frame-removes-another-row` came with the demand that a plain tombstone is taken without a setting. It now states `--keys binary` before that same demand, and first checks that no other row goes without one.
+
+A second reading found every key kept, and the case stricter. The test no longer checked that a tombstone which is taken leaves no reject, and does so again.

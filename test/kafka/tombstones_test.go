@@ -115,6 +115,7 @@ func TestATombstoneRemovesItsRowOrIsRefused(t *testing.T) {
 			if slices.Contains(strings.Fields(x.spellings), spelling) {
 				c.send(keyedBatch(name, x.key, own), keyedBatch(name, x.key, ""), keyedBatch(name, x.key, own, x.key, "")).expect(ok, ok, ok)
 				s.expectText("/v1/tables/"+name+"/rows", other)
+				s.expectText("/v1/tables/"+name+"/rejects", "")
 				continue
 			}
 			// Only a stated spelling refuses a record with a value, and it never takes both that and its tombstone.

@@ -73,3 +73,10 @@ func TestTwoSlowNodesOfThreeAreExpectedToKeepTheirRoles(t *testing.T) {
 		})
 	}
 }
+
+// This is 25-origins-agree-on-each-groups-uploader with its first load and waits. Near a split, a lane may open later than those allow.
+func TestNearASplitLanesAreExpectedToOpenLate(t *testing.T) {
+	t.Parallel()
+	skipIfBroken(t, Expected, max(*seeds/50, 2), "turns shared 10s; latency 1ms 5ms 25ms; nodes 8; tables 8; rows 30000; "+
+		"load 800; wait 3s; reset; wait 1s; expect lanes = 0; expect anchors <= 10; load 20; wait 6s; reset; wait 2s; expect lanes = 0; expect anchors = 0")
+}

@@ -140,8 +140,8 @@ def nameless_through(report: Any) -> dict[str, int]:
     return through
 
 
-def send_again(c: Cluster, writes: list[Write], report: Any) -> str:
-    """Does as the report says, and demands each write once."""
+def send_again(c: Cluster, writes: list[Write], report: Any, doubles: list[str] | None) -> str:
+    """Does as the report says, and demands each write once. With `doubles` it then sends those that the report warns of without receipts, and notes there if they land again."""
     advice = report["evidence"][0]
     expect(advice.get("resend_from") or advice.get("resend_unknown"), f"the restore gives no advice: {advice}")
     since = datetime.datetime.fromisoformat(advice.get("resend_from", "2000-01-01T00:00:00Z")).timestamp()
@@ -164,7 +164,8 @@ def send_again(c: Cluster, writes: list[Write], report: Any) -> str:
         for w in writes:
             if (w.table, w.writer) == (table, writer) and w.acknowledged >= since and (table, w.id) not in unsent and (answer := send(w)):
                 if answer == 422 and w.resend and int(w.resend.split("-")[-2]) <= gaps.get(table, 0):
-                    refused += [] if w.id in kept[table] else [w]
+                    # Its client looks for the rows. If they are gone, the write must still be able to land.
+                    expect(w.id in kept[table] or not send(dataclasses.replace(w, resend="")), f"the lost write {w.id} of {table} can't land")
                     continue
                 # A stream lands in order, so a batch can't land before one that has survived.
                 overtaken = any(later > w.id and later % WRITERS == writer for later in kept[table])
@@ -178,10 +179,16 @@ def send_again(c: Cluster, writes: list[Write], report: Any) -> str:
         got = collections.Counter(ids(c, table))
         want = collections.Counter(w.id for w in writes if w.table == table and w not in refused)
         expect(got == want, f"{table} lacks {sorted(want - got)[:20]}, and has too many of {sorted(got - want)[:20]}")
+    if doubles is not None:
+        send = sender(c)
+        for w in writes:
+            if (w.table, w.id) in nameless:
+                send(dataclasses.replace(w, resend=""))
+        doubles += [table for table in TABLES if len(now := ids(c, table)) > len(set(now))]
     return f"{len(lacking)} lost, {len(refused)} refused" + ("" if "resend_from" in advice else f", no time, {len(nameless)} may have lost their names, {len(unsent)} of them not sent")
 
 
-def lose_a_region(*lags: Callable[[random.Random, str], float]) -> str:
+def lose_a_region(*lags: Callable[[random.Random, str], float], doubles: list[str] | None = None) -> str:
     """Each of lags makes one copy, and gives the seconds that a change to an object takes to get there."""
     c = Cluster("--nodes 1", epoch_length="1s")
     for table in TABLES:
@@ -193,7 +200,7 @@ def lose_a_region(*lags: Callable[[random.Random, str], float]) -> str:
         draws = random.Random(n)
         arrived = {change.key: change.body for change in changes if change.time + lag(draws, change.key) <= failed_at}
         report = restore_on(c, n, {key: body for key, body in arrived.items() if body is not None}, failed_at)
-        outcomes.append(send_again(c, writes, report))
+        outcomes.append(send_again(c, writes, report, doubles))
         must(tool(c, "verify", catalog=c.parts[f"spare-{n}"]["url"], store=c.parts[f"copy-{n}"]["url"]))
         c.kill(*c.nodes, f"copy-{n}", f"spare-{n}")
     return f"of {len(writes)} writes: {'; '.join(outcomes)}"
