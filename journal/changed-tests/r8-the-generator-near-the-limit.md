@@ -7,3 +7,10 @@
   The zone's case was first tried at 0.6, where one run of three was normal only after 16 s. 57518ada fails both cases at 0.55, in three runs and in one. A build that is slower gets a lower load, so these cases don't guard speed.
   Nor do they show anything on a crowded machine, where one measured 4,500 writes a second: a tail's bound is fixed, and such a load can't fill it.
 - **`TestWorkQueuesForIdleCPUButAWaitDoesNot`** and its neighbours block the share of reads, which has replaced the one queue.
+
+A second reading found the two cases of checkpoints eased, and has put them back. None of these three was played again.
+
+- The zone's case had gone from 0.6 to 0.55 after a failure. It has 0.6 again. It is expected to fail only if waits become normal later than 15 s, with none over 15 s and no write given up. A cluster that stays behind still fails it.
+- Both first forms are beside them, as `checkpoints-starve-at-a-fixed-load-after-a-burst` and `checkpoints-starve-at-a-fixed-load-after-a-silent-zone`. [Both have failed](../r8-checkpoints-starve.md) with the new nodes, so they are expected to, for their waits. A wrong answer or a loss fails them.
+
+The generator is easier on the nodes in three ways: producers send in order, depots leave a silent node sooner, and a refused lookup has a second chance. Each is what a real client does. The first keeps its harsher form in a case, and the other two don't.

@@ -3,11 +3,12 @@
 The checkpoint queues for idle CPU after each millisecond, behind lookups and thousands of connections that have hung up.
 The brief promises that a dead peer delays other writers by at most 15 s. It needs 16 cores."""
 # takes: 130
+# fails: healthy nodes was (\d|1[0-4])\.\d s; waits were normal (1[6-9]|2\d) s after the fault; .*; 0 were given up
 import harness
 from _collapse_capacity import THREE_NODES, capacity
 from _collapse_load import CONTROL, Run
 
-LOAD = 0.55  # of the capacity without lookups. With them, that is about all that the two other nodes can take.
+LOAD = 0.9 * 2 / 3  # of the capacity without lookups, which is nine tenths of that of the two nodes that are left
 
 
 def case():
