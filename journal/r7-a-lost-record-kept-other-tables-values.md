@@ -6,4 +6,4 @@
 
 **The fix.** A pack's index says whose each write is. After two periods of erasure, as for a damaged pack, the table's own writes are salvaged, and a pack that has another table's goes. A record from a backup finds its write among the salvaged ones, by offset and checksum.
 
-**What is left.** A write that was uploaded outside a lane is in no index, so it is kept as if it were that table's. Once the pack has gone, a restore without a backup can set the lost write aside, but no longer replay it.
+**What is left.** A write that was uploaded outside a lane is in no index, so it is kept as if it were that table's. Once the pack has gone, a restore without a backup can set the lost write aside, but no longer replay it. [That was fixed later](r8-a-salvaged-write-lost-its-convoy.md).

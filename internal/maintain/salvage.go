@@ -125,7 +125,7 @@ func (c *collector) copyWrite(ctx context.Context, f table.File) error {
 func copiedWrites(m mark[map[string]bool]) map[string][]table.File {
 	byPack := map[string][]table.File{}
 	for key := range m.saw {
-		if !strings.HasPrefix(key, table.SalvagePrefix) {
+		if !strings.HasPrefix(key, table.SalvagePrefix) || table.IsSalvagedConvoysKey(key) {
 			continue
 		}
 		f, _ := table.ParseSalvageKey(key)
@@ -223,7 +223,7 @@ func (c *collector) garbageCopies(ctx context.Context, m mark[map[string]bool]) 
 				return
 			}
 			key := table.CutDamaged(o.Key)
-			if f, ok := table.ParseSalvageKey(key); ok && Garbage(f.Object, m.epoch, m.saw) && !m.saw[key] && !yield(o.Key, nil) {
+			if pack, ok := table.SalvagedFrom(key); ok && Garbage(pack, m.epoch, m.saw) && !m.saw[key] && !yield(o.Key, nil) {
 				return
 			}
 		}

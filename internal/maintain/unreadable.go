@@ -85,8 +85,8 @@ func (c *collector) reachAllUntil(ctx context.Context, id table.ID, last table.E
 				return false, cmp.Or(reads.Wait(), err)
 			}
 			pack := o.Key
-			if f, isCopy := table.ParseSalvageKey(o.Key); isCopy {
-				pack = f.Object
+			if from, isCopy := table.SalvagedFrom(o.Key); isCopy && o.Key == table.CutDamaged(o.Key) {
+				pack = from
 			}
 			born, ours := table.EpochOf(pack)
 			if !ours {

@@ -42,5 +42,40 @@ func CutDamaged(key string) string {
 	return key
 }
 
+const convoysMark = "convoys-"
+
+// SalvagedConvoysKey names one table's part of a pack's index. With it a restore can replay writes whose record is lost, after their pack has gone.
+func SalvagedConvoysKey(pack string, id ID) string {
+	return fmt.Sprintf("%s%s%x", SalvagePrefixOf(pack), convoysMark, uint64(id))
+}
+
+// SalvagedFrom returns the pack of any key under SalvagePrefix that is ours.
+func SalvagedFrom(key string) (pack string, ok bool) {
+	return PackPrefix + strings.TrimPrefix(path.Dir(key), SalvagePrefix), strings.HasPrefix(key, SalvagePrefix) && salvageKey.MatchString(key)
+}
+
+// IsSalvagedConvoysKey reports whether a key is from SalvagedConvoysKey.
+func IsSalvagedConvoysKey(key string) bool {
+	_, ours := SalvagedFrom(key)
+	return ours && strings.HasPrefix(path.Base(key), convoysMark)
+}
+
+// ParseSalvagedConvoys reads such an object. It is the MarshalIndex of convoys from ParseIndex, whose Start counts from their pack's first byte.
+func ParseSalvagedConvoys(key string, body []byte) ([]Convoy, error) {
+	convoys, err := ParseIndex("", body) // The pack's tag tells of other tables too.
+	if err == nil && len(convoys) == 0 {
+		err = ErrMalformed
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", key, err)
+	}
+	pack, _ := SalvagedFrom(key)
+	for i := range convoys {
+		convoys[i].Object, convoys[i].Start = pack, convoys[i].Start-IndexLength(body)
+	}
+	return convoys, nil
+}
+
 // salvageKey allows for a cluster's prefix.
-var salvageKey = regexp.MustCompile(`(?:^|/)` + SalvagePrefix + `[0-9a-f]{8}/[^/]+/[0-9a-f]{12}-[0-9a-f]+-[0-9a-f]{8}(?:\` + damagedMark + `[0-9a-f]{8})?$`)
+var salvageKey = regexp.MustCompile(`(?:^|/)` + SalvagePrefix + `[0-9a-f]{8}/[^/]+/` +
+	`(?:[0-9a-f]{12}-[0-9a-f]+-[0-9a-f]{8}(?:\` + damagedMark + `[0-9a-f]{8})?|` + convoysMark + `[0-9a-f]+)$`)

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/recovery/packs"
+	"github.com/turntable-db/turntable/internal/recovery/settingslog"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -51,4 +54,29 @@ func TestASalvagedWriteThatACheckpointHasArchivedIsNoLoss(t *testing.T) {
 	r.append(0)
 	r.crash()
 	r.restore(b, false)
+}
+
+func TestARestoreWithoutABackupReplaysASalvagedWrite(t *testing.T) {
+	r := newWithLanes(t, openCatalog(t))
+	pack := r.convoys(0, 1)[0]
+	told := r.snap.Head
+	body, err := r.store.Get(t.Context(), pack, 0, -1)
+	must(t, err)
+	convoys, err := table.ParseIndex(pack, body)
+	must(t, err)
+	must(t, r.store.Put(t.Context(), table.SalvagedConvoysKey(pack, scans), table.MarshalIndex(convoys)))
+	r.salvage()
+	r.crash()
+
+	s := packs.New(packs.Config{Main: r.store}).Over(r.store)
+	_, err = Restore(t.Context(), r.catalog, s, nil, Options{Overwrite: true, SettingsKeys: []settingslog.Key{settingsKey}})
+	must(t, err)
+	got, err := r.catalog.ReadID(t.Context(), scans, 0)
+	must(t, err)
+	at := slices.IndexFunc(got.Tail, func(v table.Record) bool { return sameVersion(v.Head(), told) })
+	if at < 0 {
+		t.Fatalf("a client was told of %+v, and the table has %+v", told, got)
+	}
+	_, err = archive.New(s).ReadWrite(t.Context(), got.Tail[at].Writes[0].File)
+	must(t, err)
 }

@@ -65,7 +65,37 @@ func (r *roller) scanPacks(ctx context.Context, addLog func(key string, _ table.
 			}
 		}
 	}
-	return cmp.Or(reads.Wait(), lists.Wait())
+	if err := cmp.Or(reads.Wait(), lists.Wait()); err != nil || !r.hasLanes {
+		return err
+	}
+	return r.scanSalvaged(ctx, since)
+}
+
+// scanSalvaged finds the convoys that garbage collection has kept for a table with a lost record. Their packs may have gone.
+func (r *roller) scanSalvaged(ctx context.Context, since table.Epoch) error {
+	reads, reading := errgroup.WithContext(ctx)
+	for o, err := range r.store.List(reading, table.SalvagePrefix, "") {
+		if err != nil {
+			return cmp.Or(reads.Wait(), err)
+		}
+		if pack, _ := table.SalvagedFrom(o.Key); !table.IsSalvagedConvoysKey(o.Key) || epochOf(pack).ClosedAt(since) {
+			continue
+		}
+		r.goRead(reading, reads, o.Size, func() error {
+			convoys, err := store.Read(reading, r.store, o.Key, 0, -1, func(b []byte) ([]table.Convoy, error) { return table.ParseSalvagedConvoys(o.Key, b) })
+			if archive.IsDamage(err) {
+				r.scanned.damaged.Store(&o.Key)
+				return nil
+			}
+			r.scanned.mu.Lock()
+			defer r.scanned.mu.Unlock()
+			for _, c := range convoys { // The pack does not count as indexed, since other tables may need the rest of it.
+				r.scanned.convoys[c.Table] = append(r.scanned.convoys[c.Table], c)
+			}
+			return err
+		})
+	}
+	return reads.Wait()
 }
 
 type packToRead struct {
