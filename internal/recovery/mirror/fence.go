@@ -59,7 +59,9 @@ func (m *mirror) fence(ctx context.Context, h *head) (outcome string, _ error) {
 	} else if string(heeded) == h.ID {
 		return "The first region has been told of that before", nil
 	}
-	if err := rollback.StopForPromotion(ctx, source.Catalog); err != nil {
+	if err := rollback.StopForPromotion(ctx, source.Catalog, source.Main); errors.Is(err, rollback.ErrMismatch) {
+		return "The catalog does not go with the first region's store. It may be the new cluster's, and is left alone. " + stopByHand, nil
+	} else if err != nil {
 		return "", err
 	}
 	_, err = source.Catalog.SwapSetting(ctx, heededSetting, heeded, []byte(h.ID))

@@ -2,9 +2,12 @@ package rollback
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -33,11 +36,23 @@ func (m Marker) checkNotPromoted() error {
 }
 
 // StopForPromotion makes the nodes of a catalog refuse all reads and writes, with ErrPromoted.
-func StopForPromotion(ctx context.Context, c *catalog.Client) error {
+// It fails with ErrMismatch unless the catalog goes with s. The promoted cluster has the same id, and its catalog may have the old one's address.
+func StopForPromotion(ctx context.Context, c *catalog.Client, s store.Store) error {
 	for {
-		state, err := c.State(ctx)
-		if err != nil || recordedIn(state).checkNotPromoted() != nil {
+		found, err := findRecorded(ctx, c, s)
+		if errors.Is(err, ErrPromoted) {
+			return nil
+		} else if err != nil {
 			return err
+		}
+		state, err := c.State(ctx)
+		switch {
+		case err != nil:
+			return err
+		case Unfinished(state):
+			return fmt.Errorf("%w: a restore is filling the catalog, which does not name its store yet", table.ErrUnavailable)
+		case recordedIn(state) != found:
+			continue
 		}
 		m := nextMarker(state)
 		m.LastTable = promotedMark
