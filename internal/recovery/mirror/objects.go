@@ -52,7 +52,10 @@ func (c *copier) forget(keys []string) {
 }
 
 // goneError marks an object that the source lacks.
-type goneError struct{ error }
+type goneError struct {
+	error
+	key string
+}
 
 func (e goneError) Unwrap() error { return e.error }
 
@@ -93,14 +96,14 @@ func (c *copier) copySmall(ctx context.Context, from *store.S3, key string) (isS
 	defer c.small.Release(1)
 	body, err := from.GetAtMost(ctx, key, stretchBytes)
 	if err != nil || len(body) == stretchBytes {
-		return false, markGone(err)
+		return false, markGone(err, key)
 	}
 	return true, c.to.Put(ctx, key, body)
 }
 
-func markGone(err error) error {
+func markGone(err error, key string) error {
 	if isLost(err) {
-		return goneError{err}
+		return goneError{err, key}
 	}
 	return err
 }
@@ -128,11 +131,12 @@ func openLarge(ctx context.Context, s store.Store, key string) (io.Reader, error
 			return readAhead(ctx, s, o), nil
 		}
 	}
-	return nil, goneError{store.ErrNotFound}
+	return nil, goneError{store.ErrNotFound, key}
 }
 
 // stream is an object whose next stretches are already being fetched.
 type stream struct {
+	key       string
 	stretches <-chan func() ([]byte, error)
 	rest      []byte
 	left      int64
@@ -153,7 +157,7 @@ func readAhead(ctx context.Context, s store.Store, o store.Object) io.Reader {
 			}
 		}
 	}()
-	return &stream{stretches: stretches, left: o.Size}
+	return &stream{key: o.Key, stretches: stretches, left: o.Size}
 }
 
 func (s *stream) Read(p []byte) (n int, err error) {
@@ -166,7 +170,7 @@ func (s *stream) Read(p []byte) (n int, err error) {
 			return 0, context.Canceled
 		}
 		if s.rest, err = get(); err != nil {
-			return 0, markGone(err)
+			return 0, markGone(err, s.key)
 		}
 	}
 	n = copy(p, s.rest)
