@@ -120,7 +120,7 @@ func restoreCommand() *cobra.Command {
 			options.FindStrays, options.CopyStrays, options.Remains = strays.Find, strays.CopyAll, strays.Remains
 			report, err := backup.Restore(cmd.Context(), at.catalog, strays, saved, options)
 			if err != nil {
-				return err
+				return withFixedTime(err, failedAt, options.FailedAt)
 			}
 			return errors.Join(printReport(report), strays.DeleteOriginals(cmd.Context()))
 		},
@@ -160,6 +160,14 @@ func parseFailedAt(value string, now time.Time) (time.Time, error) {
 		return time.Time{}, fmt.Errorf("--failed-at must be a past time with its zone, such as 2027-01-08T14:05:00Z, or how long ago, such as 25m, and not %q", value)
 	}
 	return at, nil
+}
+
+// withFixedTime keeps the next run from taking the stores for old copies, which would cost all tokens, merely because time has passed.
+func withFixedTime(refusal error, flag string, failedAt time.Time) error {
+	if _, err := time.ParseDuration(flag); err != nil {
+		return refusal
+	}
+	return fmt.Errorf("%w\nWhen you run this again, give --failed-at %s, since %s will then mean a later time", refusal, failedAt.UTC().Format(time.RFC3339), flag)
 }
 
 func (at *backends) lastTraces(ctx context.Context, packStores string, except []string) (traces backup.Traces, err error) {

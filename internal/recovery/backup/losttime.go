@@ -47,7 +47,7 @@ func (s *sources) allowForLostTime(all *catalog.Contents, o Options, report *Rep
 	before := len(logged)
 	if logged.RemoveAllTokens(); len(logged) < before {
 		all.SetLogged(logged)
-		main.Doubt += " Any token may have been revoked in that time, so all are left out."
+		main.Doubt += " Any token may have been revoked in that time, so all are left out. A --failed-at that is too late looks the same, so check it first."
 	}
 	return skips, skippedIDs
 }
