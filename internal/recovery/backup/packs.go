@@ -122,7 +122,7 @@ func (r *roller) lostPacks(ctx context.Context, all []restored) ([]pack, error) 
 				seen.isNew(here, p.key, f.Checksum)
 			}
 			for _, b := range rests[i].batches {
-				if b.ofAnother || seen.isNew(here, p.key, b.checksum) || landed.alike[b.records] {
+				if b.ofAnother || b.unnamed && r.hasLanes || seen.isNew(here, p.key, b.checksum) || landed.alike[b.records] {
 					uploaded += b.records
 				}
 			}
@@ -244,6 +244,8 @@ type batch struct {
 	records int64
 	// ofAnother says that the pack's index gives it a name which no restored write has. It is then no copy of one, whatever its bytes.
 	ofAnother bool
+	// unnamed says that it is not in the index. From table.FormatLanes on that is rare, so it need not be taken for a copy on trust.
+	unnamed bool
 }
 
 type fingerprint struct {
@@ -263,10 +265,11 @@ func (r *roller) readRests(ctx context.Context, packs []pack) ([]rest, error) {
 			known := append([]table.File{{Length: table.IndexLength(body)}}, inOrder(r.placed[p.key])...)
 			files, ok := rows.SplitPack(without(body[:min(p.rowBytes, int64(len(body)))], known))
 			rests[i].damaged = err != nil || !ok
-			others := r.othersIn(p.key, body)
+			named, others := r.namedIn(p.key, body)
 			for _, f := range files {
 				bytes := fingerprint{int64(len(f.Bytes)), table.Checksum(f.Bytes)}
-				rests[i].batches = append(rests[i].batches, batch{bytes, f.Records, others[bytes] > 0})
+				rests[i].batches = append(rests[i].batches, batch{bytes, f.Records, others[bytes] > 0, named[bytes] <= 0})
+				named[bytes]--
 				others[bytes]--
 			}
 			return nil
@@ -275,18 +278,26 @@ func (r *roller) readRests(ctx context.Context, packs []pack) ([]rest, error) {
 	return rests, group.Wait()
 }
 
-// othersIn counts the writes in a pack's index whose names no restored write has.
-func (r *roller) othersIn(key string, body []byte) map[fingerprint]int {
-	others := map[fingerprint]int{}
-	convoys, _ := table.ParseIndex(key, body) // Without an index there are only the bytes to go by.
+// namedIn counts the writes in a pack's index that are not in roller.placed, and all whose names no restored write has.
+func (r *roller) namedIn(key string, body []byte) (named, others map[fingerprint]int) {
+	named, others = map[fingerprint]int{}, map[fingerprint]int{}
+	placed := map[int64]bool{}
+	for _, f := range r.placed[key] {
+		placed[f.Offset] = true
+	}
+	convoys, _ := table.ParseIndex(key, body) // An index that is damaged names nothing.
 	for i := range convoys {
 		for _, w := range commit.WritesOf(&convoys[i]) {
+			bytes := fingerprint{w.File.Length, w.File.Checksum}
+			if !placed[w.File.Offset] {
+				named[bytes]++
+			}
 			if !r.landedNames.has(convoys[i].Table, w.Name) {
-				others[fingerprint{w.File.Length, w.File.Checksum}]++
+				others[bytes]++
 			}
 		}
 	}
-	return others
+	return named, others
 }
 
 // nameSet has only hashes, since a busy cluster has millions of recent names.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/recovery/rollback"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 )
@@ -30,7 +31,7 @@ func TestOnlyPacksWithUnknownRowsAreSetAside(t *testing.T) {
 	}
 }
 
-// A hedged upload leaves copies of one write, and clients may also send equal writes at the same moment.
+// A hedged upload leaves copies of one write, and clients may also send equal writes at the same moment. Before lanes, no pack has an index.
 func TestEqualWritesAreNotTakenForCopiesOfOne(t *testing.T) {
 	for name, c := range map[string]struct {
 		packs  map[string]int // how many times each has the same row, by the end of its key
@@ -45,6 +46,8 @@ func TestEqualWritesAreNotTakenForCopiesOfOne(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, openCatalog(t))
+			s.lose(s.keys("formats/")...)
+			must(t, rollback.LeaveFormat(t.Context(), s.store, table.FormatLanes-1))
 			b := s.backup()
 			f, err := rows.FromNDJSON(s.snap.Root.Schema, []byte(`{"id":0}`))
 			must(t, err)
@@ -92,6 +95,29 @@ func TestAPacksIndexTellsAnEqualWriteFromACopy(t *testing.T) {
 				return
 			}
 			upload(3, 3, second)
+			s.refuses(b, "packs")
+		})
+	}
+}
+
+// One node has uploaded the same row twice at one position, outside a lane. Only the first write is restored.
+func TestAWriteThatNoIndexNamesIsNotTakenForACopy(t *testing.T) {
+	for name, archived := range map[string]bool{"the first is archived": true, "the first is in the tail": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, openCatalog(t))
+			b := s.backup()
+			f, err := rows.FromNDJSON(s.snap.Root.Schema, []byte(`{"id":0}`))
+			must(t, err)
+			prefix := fmt.Sprint(table.PackPrefix, table.Position{Epoch: 1, Revision: 1}, "-a-")
+			must(t, s.store.Put(t.Context(), prefix+"1", f.Bytes))
+			file := table.File{Object: prefix + "1", Length: int64(len(f.Bytes)), Checksum: table.Checksum(f.Bytes)}
+			s.land(table.Change{Kind: table.Append}, table.Write{Name: unusedName(), Rows: 1, File: file})
+			if archived {
+				s.checkpoint(0)
+			} else {
+				b.Tables[0] = s.snap
+			}
+			must(t, s.store.Put(t.Context(), prefix+"2", f.Bytes))
 			s.refuses(b, "packs")
 		})
 	}
