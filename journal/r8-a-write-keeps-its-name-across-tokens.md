@@ -33,3 +33,6 @@ A cluster in which no writing token has `where` without a producer asks nothing,
 A bound token's keys stay its producer's own, as documented: a question would cost every such write as much as above.
 
 **The tests** are test/signin/names_test.go, which tries each pair of six kinds of token with four forms of name, `load-doubles-rows-when-an-admin-finishes-a-depots-load` and `an-outbox-doubles-a-batch-after-a-column-is-renamed`.
+
+**What a plain token pays,** as the test of this fix measured it on three nodes of a busy machine. 30,000 keyed writes of one row, in bundles, took the nodes 1.69 s of CPU without a confined token (57518ada: 1.67 s).
+With one confined token of their column they took 2.28 and 2.87 s (57518ada: 0.82 and 1.32 s, once warm). Those are single runs.

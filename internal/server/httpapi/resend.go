@@ -70,10 +70,11 @@ func (in *incoming) knowsItsColumns() bool { return in.before != nil && in.befor
 func (in *incoming) wantsResend() bool { return in.form.resendable || in.before != nil }
 
 // noteReading takes what a write's body has been parsed into. It refuses one that is sent again, and would now mean something else.
-func (in *incoming) noteReading(root *table.Root, file *rows.File) (err error) {
-	if a := in.before; a != nil {
-		mayBeLost := a.Version != 0 && root.HasLostSince(a.Restore)
-		if a.mayBeNameless = mayBeLost && a.Version <= root.Through; mayBeLost && root.Schema.LastWriteWins() {
+func (h *handler) noteReading(in *incoming, root *table.Root, file *rows.File) (err error) {
+	if a := in.before; a != nil && a.Version != 0 {
+		a.mayBeNameless = root.HasLostSince(a.Restore) && a.Version <= root.Through
+		// This goes by the cluster, since a table that was lost whole and made again shows no loss.
+		if h.lastRestore() > a.Restore && root.Schema.LastWriteWins() {
 			a.key = root.Schema.Key()
 		}
 	}

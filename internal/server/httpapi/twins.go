@@ -49,6 +49,9 @@ func (n *naming) in(space string) table.Name {
 	return name
 }
 
+// isConfinedByStamp reports whether the token's rows are its own only by what the node fills in. The same body is then another write from anyone else.
+func (n *naming) isConfinedByStamp() bool { return table.IsFilledName(n.where.Column) }
+
 // twin is another space in which a write is looked for.
 type twin struct {
 	space string
@@ -69,7 +72,7 @@ func (n *naming) earlierSpaces(root *table.Root) []string {
 // twinsOf takes the file that a write has been parsed into. Where no token is confined it returns nothing, at once.
 func (h *handler) twinsOf(n *naming, root *table.Root, file *rows.File) (twins []twin, _ error) {
 	// A bound token's keys are its producer's alone: two depots may well send the same rows under the same key.
-	if n.name == (table.Name{}) || n.bound && !n.beginsSeries {
+	if n.name == (table.Name{}) || n.bound && !n.beginsSeries || n.isConfinedByStamp() {
 		return nil, nil
 	}
 	for _, space := range n.earlierSpaces(root) {
@@ -131,7 +134,7 @@ func (h *handler) checkTwins(in *incoming) (answered bool, err error) {
 					return true, h.recall(in, table.ErrNameReused)
 				}
 			}
-			if twoDepots := b.Bound && in.bound; !twoDepots {
+			if twoDepots := b.Bound && in.bound; !twoDepots && !in.isConfinedByStamp() {
 				in.twins = in.with(in.twins, twin{space: b.Space})
 			}
 		}
@@ -215,7 +218,7 @@ func (h *handler) beginners(in *incoming) (begun []beginner, _ error) {
 }
 
 func (h *handler) noteBeginner(in *incoming, begun []beginner) error {
-	own := beginner{Space: in.space, Bound: in.bound}
+	own := beginner{Space: in.space, Bound: in.bound || in.isConfinedByStamp()}
 	if producer, _, ok := in.asLaterFrame(); ok {
 		own.FrameOf = producer
 	}
