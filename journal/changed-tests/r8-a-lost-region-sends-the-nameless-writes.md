@@ -7,3 +7,5 @@ Nameless writes without a receipt are still left out. Those are Kafka's batches,
 
 A second reading found it looser in one place: a **lost** write that got that 422 could stay lost, where it used to have to land. It is now sent once more without its receipt, and must then be there once.
 The writes without a receipt are sent by `a-lost-region-doubles-writes-that-have-no-receipt`, which is expected to fail only for their doubles.
+
+Another reading found the same loosening by itself. With that mended, the case is as strict as it was.

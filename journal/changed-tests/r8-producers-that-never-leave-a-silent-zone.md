@@ -6,3 +6,5 @@ But no fault test then had the harsher ones in numbers. `kafka-producers-that-ne
 **It is expected to fail,** only for a wait of over 15 s. Batches through healthy nodes waited for 16.8 s, most likely behind their producers' earlier ones. All landed, once and in order.
 It has run m's producers and fault, and not its size: that run needs twelve machines, and has not been repeated.
 `batches-that-are-sent-ahead-of-a-missing-one-take-all-connections` has [a later form of the peak day's producers](r8-the-generator-near-the-limit.md), and fails too.
+
+A second reading found only the stall excused. The case is much smaller than the run that it stands for, so it is not as strict as that.

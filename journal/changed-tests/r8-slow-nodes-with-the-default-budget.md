@@ -7,3 +7,5 @@
   Those are expected to fail at that line only. Such a run is played again with 200 ms, so that all that follows is checked too.
 
 The wait for a pack is [a choice of cost](../r7-the-bill-follows-the-load.md), and breaks no promise.
+
+A second reading found the runs without a budget unchanged, and only the limit of 100 ms excused in the others.

@@ -13,3 +13,5 @@
 The load, the timing and the seeds are unchanged. Both seeds pass, and so do the seeds 1 to 1,500.
 
 A second reading found it stricter than `7604e4e0` had left it. It allows more refusals than the first form, but only those that a holder could not foresee.
+
+Another reading agrees. The bound on refusals for a view is six times what it was, but each must now be explained, and refusals of other kinds fail the run again.

@@ -9,3 +9,5 @@ The first fault test of these [was dropped](../r7-swaps-behind-each-other.md) be
 | `slow-swaps-keep-kafka-producers-on-one-swap-at-a-time` | Those producers with swaps of 500 ms, beside the same writes over HTTP | **Expected to fail:** 11% of Kafka's swaps went behind another, and 45% of HTTP's. No promise broke. |
 
 `TestSwapsBehindEachOtherMeetFaults` has the same load, faults and limits. If it finds no pair, it now has its history judged before it fails.
+
+A second reading found no excuse in the first two cases, and in the third only that for its share. A missed pair still fails the older test. There was no first form to compare with.

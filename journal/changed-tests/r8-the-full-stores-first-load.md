@@ -7,3 +7,5 @@
 - Both now look for missing writes first, so that the known bug can't hide a loss.
 
 The bug is not fixed. The nodes' wait for checkpoints [counts epochs](../r7-ballast.md), and has a bound so that one stuck table can't stop all writes. A fix must tell slow checkpoints from stuck ones.
+
+A second reading compared it with the form before `d48789c0`. The second case has all its numbers, and the first differs only in its epochs and in the waits that go with them.

@@ -4,3 +4,5 @@
 `load-takes-a-first-row-of-words-for-the-header`, `load-takes-thousands-for-a-fraction-between-commas` and `load-joins-rows-at-ditto-marks-around-an-empty-line`.
 
 No fix can satisfy both them and `holds-load-reads-csv-as-duckdb-and-python-do`. Each file is valid CSV, and has the same bytes as one that means what `load` reads. So they can pass only if [every such file is refused](../r7-load-reads-csv-as-others-do.md).
+
+A second reading compared the three with their first forms, and found no difference.
