@@ -1,5 +1,5 @@
-# fails: new producers in a row have failed
 # needs: kafka
+# fails: new producers in a row have failed their first record
 """Only a producer that is older than a forgotten table of its topic may get INVALID_RECORD, and the manual says to replace it with a new one (K12, P7).
 
 Once a topic has been deleted and made again 17 times within a few minutes, as a test suite does, every new producer's first record gets that error too.
