@@ -16,8 +16,8 @@ A keyed write is refused with `later_row` if one of its keys has a later change.
 | **Keep the keys since the restore in each node, and read only the new rows** | Chosen. Beyond a million keys, each write reads the rest. |
 | Land the write without the rows that lose | Nothing to mend by hand, but a write would no longer land whole. |
 
-**Not fixed.** The check is no condition of the swap, so it misses a change to the same key that lands while the write is under way. The holder has no keys. A condition on any later row would starve the writes whenever several senders are at work.
-Keys in the holder's entries would close that, but a replay must then agree with the holder, and a refusal must hold under every later holder. `a-write-that-is-sent-again-replaces-a-row-that-lands-meanwhile` shows it, for 28 of 100 keys that it aims at. None of this was built.
+**[Fixed later](r8-a-search-for-later-rows-is-a-condition-of-the-swap.md).** The check was no condition of the swap, so it missed a change to the same key that lands while the write is under way. The holder has no keys. A condition on any later row would starve the writes whenever several senders are at work.
+Keys in the holder's entries would close that, but a replay must then agree with the holder, and a refusal must hold under every later holder. `a-write-that-is-sent-again-replaces-a-row-that-lands-meanwhile` showed it, for 28 of 100 keys that it aims at. None of this was built.
 
 Writes that a sender had under way together may have landed in another order than it took them. So the writers now send them again in the order of their versions.
 

@@ -92,6 +92,7 @@ type LaterKeys struct {
 	turn *semaphore.Weighted // guards the rest
 	// look is the number of the last look at the table, and through the version up to which the keys are here.
 	look, through uint64
+	nextRow       table.RowID // the table's, at that look
 	keyRanks
 }
 
@@ -115,16 +116,22 @@ func NewLaterKeys(id table.ID, restore table.Epoch) *LaterKeys {
 	return &LaterKeys{table: id, restore: restore, turn: semaphore.NewWeighted(1), keyRanks: keyRanks{ofKey: map[uint64]uint64{}}}
 }
 
+// Later is what a search for a write's later rows has found. It has seen all those below SearchedBelow.
+type Later struct {
+	Found         bool
+	SearchedBelow table.RowID
+}
+
 // Bytes returns about how much memory it holds.
 func (l *LaterKeys) Bytes() int64 { return (1 + l.size.Load()) * LaterKeyBytes }
 
 // HasLaterRow reports whether any key of a write's file has had a change since a restore that is later than the version in which
 // the write had first landed. It sees all that was acknowledged before the call. key is the table's table.Schema.Key.
-func (s *Scanner) HasLaterRow(ctx context.Context, name string, l *LaterKeys, key table.Schema, file []byte, version uint64) (bool, error) {
+func (s *Scanner) HasLaterRow(ctx context.Context, name string, l *LaterKeys, key table.Schema, file []byte, version uint64) (Later, error) {
 	asked := l.looks.Load()
 	batch, err := rows.Decode(key, file)
 	if err != nil {
-		return false, err
+		return Later{}, err
 	}
 	own := keyRanks{ofKey: map[uint64]uint64{}}
 	var text []byte
@@ -134,15 +141,15 @@ func (s *Scanner) HasLaterRow(ctx context.Context, name string, l *LaterKeys, ke
 	}
 
 	if err := l.turn.Acquire(ctx, 1); err != nil {
-		return false, fmt.Errorf("%w: %w", table.ErrBusy, err)
+		return Later{}, fmt.Errorf("%w: %w", table.ErrBusy, err)
 	}
 	defer l.turn.Release(1)
 	if isFull := len(l.ofKey) >= MaxLaterKeys; l.look <= asked || isFull { // Otherwise a look has begun since the call did.
 		if _, err := again(func() (struct{}, error) { return struct{}{}, s.catchUpKeys(ctx, name, l, &own) }); err != nil {
-			return false, err
+			return Later{}, err
 		}
 	}
-	return l.hasLater(own.ofKey, version) || own.hasLater(own.ofKey, version), nil
+	return Later{l.hasLater(own.ofKey, version) || own.hasLater(own.ofKey, version), l.nextRow}, nil
 }
 
 // catchUpKeys reads the keys that have landed since l's last look. It gives own the ranks of its keys that l has no room for.
@@ -173,7 +180,7 @@ func (s *Scanner) catchUpKeys(ctx context.Context, name string, l *LaterKeys, ow
 	if l.size.Store(int64(len(l.ofKey))); err != nil {
 		return err
 	}
-	if l.look, l.through = look, r.Version; len(l.ofKey) >= MaxLaterKeys {
+	if l.look, l.through, l.nextRow = look, r.Version, r.source.Head.NextRow; len(l.ofKey) >= MaxLaterKeys {
 		l.through = r.after
 	}
 	return nil

@@ -56,7 +56,7 @@ func (w *restoredWorld) check(t tester, first, end int, version uint64) {
 	for k := first; k < end; k++ {
 		want = want || w.ranks[k] > version
 	}
-	if must(t, err); got != want {
+	if must(t, err); got.Found != want || got.SearchedBelow != w.snap.Head.NextRow {
 		t.Fatal("the keys ", first, " to ", end-1, " of version ", version, " have a later row: ", got)
 	}
 }

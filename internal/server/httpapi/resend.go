@@ -107,7 +107,8 @@ func (h *handler) checkResent(in *incoming) (answered bool, _ error) {
 	if in.prepared.First = a.FirstLanding; a.key == nil {
 		return false, nil
 	}
-	if later, err := h.hasLaterRow(in); !later || err != nil {
+	if later, err := h.hasLaterRow(in); !later.Found || err != nil {
+		in.prepared.SearchedBelow, in.prepared.Hold = later.SearchedBelow, searchHold
 		return false, err
 	}
 	return true, h.recall(in, errLaterRow)
@@ -128,8 +129,8 @@ func newLaterKeys() *lru.Cache[laterKeysOf, *scan.LaterKeys] {
 	return lru.New[laterKeysOf, *scan.LaterKeys](lru.Config{Bytes: 2 * scan.MaxLaterKeys * scan.LaterKeyBytes, MaxIdle: time.Minute, Sweeps: true})
 }
 
-// hasLaterRow does not see a write that lands between this look and the swap of in.
-func (h *handler) hasLaterRow(in *incoming) (bool, error) {
+// hasLaterRow does not see a write that lands after this look. See submitChecked.
+func (h *handler) hasLaterRow(in *incoming) (scan.Later, error) {
 	ctx, cancel := context.WithTimeout(in.ctx, requestWait)
 	defer cancel()
 	of := laterKeysOf{in.prepared.Table, in.before.Restore, h.lastRestore()}

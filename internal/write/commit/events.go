@@ -200,6 +200,7 @@ type Entry struct {
 	ResumesBefore uint64
 	// ByConditions marks a removal whose origin has searched the rows below SearchedBelow: for those that a delete must take too,
 	// or for writes that an engine's statement conflicts with. It lands only if the table has no other row.
+	// An append that is sent again may go by conditions too. See ranks.go.
 	ByConditions  bool
 	SearchedBelow table.RowID
 	// Hold, unless it is 0, is how long a removal's origin may need to bring it up to date. See holds.go.

@@ -66,7 +66,7 @@ func (h holds) isFor(w *waiting) bool {
 
 // keepsBack reports whether the entry has to wait for a hold.
 func (h holds) keepsBack(w *waiting) bool {
-	return h[w.Table] != nil && (w.Change.Kind == table.Append && !w.Inquiry || w.Change.Kind == table.Update && !h.isFor(w))
+	return h[w.Table] != nil && (w.Change.Kind == table.Append && !w.Inquiry || w.Change.Kind == table.Update) && !h.isFor(w)
 }
 
 // release notes that an entry has landed, or never will.

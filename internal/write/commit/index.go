@@ -23,6 +23,7 @@ type index struct {
 	olderRoot table.Root
 
 	removals removals
+	ranks    ranks
 }
 
 type mark struct {
@@ -63,6 +64,7 @@ func (x *index) complete() bool { return x.olderRoot.Through >= x.from }
 
 func (x *index) remember(r *table.Record) {
 	x.removals.remember(r)
+	x.ranks.remember(r)
 	x.streams.remember(r)
 	if last := x.marks[1]; r.MadeIn != 0 && (last.version == 0 || r.MadeIn >= last.epoch+table.NameEpochs) {
 		x.marks = [2]mark{last, {r.Version, r.MadeIn}}

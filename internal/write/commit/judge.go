@@ -72,6 +72,9 @@ type judge struct {
 	// updating says that one of them is an update, and replacing which rows those remove.
 	updating  bool
 	replacing table.RowSet
+	// highest is the rank of their rows, and resending says that one is an append by conditions.
+	highest   rank
+	resending bool
 }
 
 // rule first makes the checks that all entries need, and then those of the entry's own kind.
@@ -223,6 +226,10 @@ func (j *judge) onAppend(w *waiting) ruling {
 	switch {
 	case w.Generation < j.root.Generation || w.LastField != 0 && w.LastField < j.root.LastField:
 		return stale
+	case w.ByConditions && j.index.ranks.mayHaveLater(w.SearchedBelow, j.head.NextRow, rankOf(&w.Write)):
+		return refuse(Outdated)
+	case w.ByConditions && j.highest.after(rankOf(&w.Write)):
+		return ruling{action: postpone}
 	case w.Write.Name.Kind == table.ByStream && !j.inOrder(w):
 		return ruling{action: block, outOfOrder: true, replay: j.earlyInReplay(w)}
 	case !j.replaying() && j.tailIsFull(j.MaxTail, j.foreseen):
@@ -277,6 +284,8 @@ func (j *judge) onRemoval(w *waiting) ruling {
 	switch _, end := asked.Rows.Bounds(); {
 	case asked.Seen > j.head.Version || end > j.head.Of(asked.Content).NextRow || asked.Large != (w.Write.File.Length > 0):
 		return refuse(Invalid)
+	case j.resending:
+		return ruling{action: postpone} // Its version would come before that write, whose origin has not seen it.
 	case j.tailIsFull(j.MaxTail, j.foreseen+j.removals+1+len(w.Parts)):
 		return ruling{action: block} // The table's writes have been promised the last place in its tail.
 	case !j.index.removals.reserve(w, j.now):
@@ -346,6 +355,10 @@ func removalBytes(r *table.Removal) int { return len(r.Rows.Bytes()) + len(r.Exc
 
 // note takes an entry that has been put into the swap.
 func (j *judge) note(w *waiting) {
+	if j.highest != afterAll && (w.Write.Rows > 0 || len(w.Parts) > 0) {
+		j.highest = j.highest.or(rankOf(&w.Write))
+	}
+	j.resending = j.resending || w.ByConditions && w.Change.Kind == table.Append
 	if r := w.Change.Removal; r != nil {
 		j.removals, j.removing = j.removals+1+len(w.Parts), j.removing.Or(r.Rows)
 	}

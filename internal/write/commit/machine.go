@@ -14,6 +14,7 @@
 //   - copies.go has what it knows of each table.
 //   - convoys.go has the queue's writes that are to land together, in their lane's order.
 //   - holds.go has the tables whose writes wait for a delete, and placeholders.go gives that a place in the lane.
+//   - ranks.go tells whether a write that is sent again has searched all later rows.
 //   - pipeline.go has the swaps that a busy group sends behind one in flight.
 //   - pace.go has the tables that take fewer writes, and backlog.go those that take no more.
 //

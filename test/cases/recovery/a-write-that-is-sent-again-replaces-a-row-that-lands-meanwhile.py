@@ -1,4 +1,3 @@
-# fails: the older row has replaced the newer
 """Promises 1 and 2. After a promotion, writes to a keyed table without newest_by are sent again with their receipts. At the same moment as each,
 a new write of its key goes through another node. The new rows must stay."""
 import concurrent.futures

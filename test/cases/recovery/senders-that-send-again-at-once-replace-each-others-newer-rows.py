@@ -1,5 +1,4 @@
 # needs: python
-# fails: an older row has replaced the newest
 """Promises 1 and 2. After a promotion, four senders send their writes to a keyed table without newest_by again, at the same time. No new write is made.
 Each key must end with its newest row. With CONTROL=1 they send one after the other."""
 import concurrent.futures
