@@ -8,3 +8,5 @@ Two sweeps of the simulator had stopped drawing swaps of a few writes together w
 | `TestSeedsWithKafkaProducersAndRollbacks` | a catalog that is 430 to 570 ms away, for which it has 60 | `TestKafkaProducersBehindASlowCatalogAreExpectedToStall` | 4 of 819 runs stall, first seed 316 |
 
 Both play the same seeds as the sweeps. They excuse only a wait of over 15 s, and any other broken rule fails them. None broke. The merge tier's 200 seeds show no stall. The two sweeps play what they did.
+
+A second reading found the two older sweeps unchanged. A run that stalls ends there, so the rest of its script is not checked.
