@@ -57,14 +57,14 @@ func (s *source) expired(ctx context.Context, more table.RowSet) (e table.Expire
 		}
 		more = more.Or(archived)
 	}
+	earlier := e
 	e.Below = max(e.Below, oldest.FirstRow)
 	more = more.Within(oldest.FirstRow, s.Head.NextRow)
 	e.Ahead = e.Ahead.Within(e.Below, s.Head.NextRow).Or(more)
-	earlierEnds := e.Ends
 	if err := s.raiseEnds(ctx, &e, more); err != nil {
 		return e, err
 	}
-	err = s.raiseStarts(ctx, &e, &earlierEnds)
+	err = s.raiseStarts(ctx, &e, &earlier)
 	return e, err
 }
 
@@ -88,7 +88,7 @@ func (s *source) raiseEnds(ctx context.Context, e *table.Expired, expired table.
 }
 
 // raiseStarts also raises e.Below. A start may have been given out at one of the earlier ends, whose row e.Ahead need not have.
-func (s *source) raiseStarts(ctx context.Context, e *table.Expired, earlierEnds *[table.MaxPartitions]int64) error {
+func (s *source) raiseStarts(ctx context.Context, e *table.Expired, earlier *table.Expired) error {
 	left, err := s.firstLeft(ctx, e)
 	if err != nil {
 		return err
@@ -96,8 +96,8 @@ func (s *source) raiseStarts(ctx context.Context, e *table.Expired, earlierEnds 
 	var held []int32 // the partitions in which a record is left before one that has expired
 	for partition := range table.AllPartitions.All {
 		if left.found.Has(partition) && left.first[partition].position < e.Ends[partition] {
-			if held = append(held, partition); left.first[partition].position >= earlierEnds[partition] {
-				e.Starts[partition] = max(e.Starts[partition], earlierEnds[partition])
+			if held = append(held, partition); left.first[partition].position >= earlier.Ends[partition] {
+				e.Starts[partition] = max(e.Starts[partition], earlier.Ends[partition])
 			}
 		} else {
 			e.Starts[partition] = e.Ends[partition]
@@ -105,7 +105,8 @@ func (s *source) raiseStarts(ctx context.Context, e *table.Expired, earlierEnds 
 	}
 	// One walk goes back through the expired rows. Each partition joins it at its first record that is left.
 	slices.SortFunc(held, func(a, b int32) int { return cmp.Compare(left.first[b].id, left.first[a].id) })
-	var wanted table.PartitionSet
+	var wanted, passed table.PartitionSet
+	var unplacedEnds [table.MaxPartitions]int64
 	for i, joins := range held {
 		var until table.RowID
 		if i+1 < len(held) {
@@ -115,17 +116,27 @@ func (s *source) raiseStarts(ctx context.Context, e *table.Expired, earlierEnds 
 			for partition := range of.found.All { // A record of several lines may have lost only some.
 				e.Starts[partition] = max(e.Starts[partition], min(of.last[partition].position+1, left.first[partition].position))
 			}
-			if of.unplacedEnd == 0 {
-				return wanted &^ of.found
+			if of.unplacedEnd > 0 {
+				for partition := range (wanted & table.KeyPartitions).All {
+					unplacedEnds[partition], passed = max(unplacedEnds[partition], of.unplacedEnd), passed|1<<partition
+				}
 			}
-			// An erased row may have been any partition's. To pass over it would let a start fall that has been given out.
-			for partition := range (wanted & table.KeyPartitions).All {
-				e.Starts[partition] = max(e.Starts[partition], min(of.unplacedEnd, left.first[partition].position))
-			}
-			return wanted &^ (of.found | table.KeyPartitions)
+			return wanted &^ of.found
 		})
 		if err != nil {
 			return err
+		}
+	}
+	// An erased row may have been any partition's. If a row before it has gone that held the start down, a higher start may have been given out.
+	if passed != 0 {
+		gone, err := s.firstGone(ctx, earlier.Below, earlier.Ahead.Or(e.Ahead))
+		if err != nil {
+			return err
+		}
+		for partition := range passed.All {
+			if next := left.first[partition]; gone < next.id {
+				e.Starts[partition] = max(e.Starts[partition], min(unplacedEnds[partition], next.position))
+			}
 		}
 	}
 	e.Ahead = e.Ahead.Within(e.Below, s.Head.NextRow)
@@ -163,6 +174,24 @@ func (s *source) firstLeft(ctx context.Context, e *table.Expired) (left edges, _
 		return wanted != 0, err
 	})
 	return left, err
+}
+
+// firstGone returns the first id from one on whose row no version shows, although it is not among the expired ones. If there is none, that is the head's next.
+func (s *source) firstGone(ctx context.Context, from table.RowID, expired table.RowSet) (table.RowID, error) {
+	hidden, err := s.undelivered(ctx, false)
+	if err != nil {
+		return 0, err
+	}
+	gone := table.RowRange(from, s.Head.NextRow).Without(expired)
+	err = s.eachStored(ctx, from, hidden, func(ids table.RowSet) (bool, error) {
+		gone = gone.Without(ids)
+		_, end := ids.Bounds()
+		return gone.Within(0, end).IsEmpty(), nil
+	})
+	if gone.IsEmpty() {
+		return s.Head.NextRow, err
+	}
+	return gone.At(0), err
 }
 
 // eachStored calls f with the ids in each file and in the tail, from one on and but for some, until it has had enough. It skips empty sets.
