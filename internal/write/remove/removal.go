@@ -31,8 +31,8 @@ type removal struct {
 	// purgedTo is set for a purge. It has the positions at which partitions are to start, and is empty before the last step.
 	purgedTo map[int32]int64
 
-	// expiredOf is for how many rows entry's table.Expired has been worked out, or -1. An expiry's rows only become fewer.
-	expiredOf int64
+	// starts is nil until entry's table.Expired has been worked out.
+	starts *starts
 	// isLarge says that it has one of Remover.large, and isPrepared that it holds room among those that are being sent.
 	isLarge, isPrepared bool
 }
@@ -40,7 +40,7 @@ type removal struct {
 // newRemoval must be followed by end.
 func (r *Remover) newRemoval(tableName string, found scan.Found, e commit.Entry) *removal {
 	t := r.tombstonesFor(found, e.Change.Kind)
-	return &removal{Remover: r, tableName: tableName, found: found, entry: e, tombstones: t, predates: found.Winners && t == nil, expiredOf: -1}
+	return &removal{Remover: r, tableName: tableName, found: found, entry: e, tombstones: t, predates: found.Winners && t == nil}
 }
 
 const (
