@@ -125,19 +125,28 @@ type Later struct {
 // Bytes returns about how much memory it holds.
 func (l *LaterKeys) Bytes() int64 { return (1 + l.size.Load()) * LaterKeyBytes }
 
-// HasLaterRow reports whether any key of a write's file has had a change since a restore that is later than the version in which
-// the write had first landed. It sees all that was acknowledged before the call. key is the table's table.Schema.Key.
-func (s *Scanner) HasLaterRow(ctx context.Context, name string, l *LaterKeys, key table.Schema, file []byte, version uint64) (Later, error) {
-	asked := l.looks.Load()
+// KeysOf returns a digest of the key of each row in a write's file. key is the table's table.Schema.Key.
+func KeysOf(key table.Schema, file []byte) ([]uint64, error) {
 	batch, err := rows.Decode(key, file)
 	if err != nil {
-		return Later{}, err
+		return nil, err
 	}
-	own := keyRanks{ofKey: map[uint64]uint64{}}
+	digests := make([]uint64, batch.Rows)
 	var text []byte
-	for row := range batch.Rows {
+	for row := range digests {
 		text = rows.AppendKey(text[:0], batch.Columns, row)
-		own.ofKey[maphash.Bytes(keyValuesSeed, text)] = 0
+		digests[row] = maphash.Bytes(keyValuesSeed, text)
+	}
+	return digests, nil
+}
+
+// HasLaterRow reports whether any of the KeysOf a write has had a change since a restore that is later than the version in which
+// the write had first landed. It sees all that was acknowledged before the call.
+func (s *Scanner) HasLaterRow(ctx context.Context, name string, l *LaterKeys, keys []uint64, version uint64) (Later, error) {
+	asked := l.looks.Load()
+	own := keyRanks{ofKey: map[uint64]uint64{}}
+	for _, digest := range keys {
+		own.ofKey[digest] = 0
 	}
 
 	if err := l.turn.Acquire(ctx, 1); err != nil {

@@ -51,7 +51,9 @@ func (w *restoredWorld) writeAfter(t tester, first, end int, version uint64) {
 func (w *restoredWorld) check(t tester, first, end int, version uint64) {
 	file, err := rows.FromNDJSON(w.snap.Root.Schema, []byte(keysFrom(first, end)))
 	must(t, err)
-	got, err := w.HasLaterRow(t.Context(), "scans", w.keys, w.snap.Root.Schema.Key(), file.Bytes, version)
+	keys, err := scan.KeysOf(w.snap.Root.Schema.Key(), file.Bytes)
+	must(t, err)
+	got, err := w.HasLaterRow(t.Context(), "scans", w.keys, keys, version)
 	want := false
 	for k := first; k < end; k++ {
 		want = want || w.ranks[k] > version

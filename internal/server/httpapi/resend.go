@@ -44,6 +44,8 @@ type acknowledged struct {
 	// These follow from the root by which a write has been parsed.
 	mayBeNameless bool         // its version is archived, and a restore since then may have lost that part of the history
 	key           table.Schema // set if the write would replace later rows of its keys
+
+	place *orderPlace // is set by checkResent, for a write with a key
 }
 
 // parseAcknowledged returns nil for the generation of a write that is not sent again.
@@ -107,6 +109,13 @@ func (h *handler) checkResent(in *incoming) (answered bool, _ error) {
 	if in.prepared.First = a.FirstLanding; a.key == nil {
 		return false, nil
 	}
+	keys, err := scan.KeysOf(a.key, in.prepared.Bytes)
+	if err != nil {
+		return false, err
+	}
+	in.entrance.await()
+	a.place = h.resentOrder.enter(in.prepared.Table, keys, a.Version)
+	in.entrance.pass()
 	if later, err := h.hasLaterRow(in); !later.Found || err != nil {
 		in.prepared.SearchedBelow, in.prepared.Hold = later.SearchedBelow, searchHold
 		return false, err
@@ -139,7 +148,7 @@ func (h *handler) hasLaterRow(in *incoming) (scan.Later, error) {
 		keys = scan.NewLaterKeys(of.table, of.restore)
 		h.laterKeys.Add(of, keys, keys.Bytes())
 	}
-	later, err := h.Scanner.HasLaterRow(ctx, in.prepared.TableName, keys, in.before.key, in.prepared.Bytes, in.before.Version)
+	later, err := h.Scanner.HasLaterRow(ctx, in.prepared.TableName, keys, in.before.place.keys, in.before.Version)
 	if h.laterKeys.Add(of, keys, keys.Bytes()); errors.Is(err, table.ErrNotFound) {
 		err = table.ErrStale
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/sys/contain"
@@ -49,12 +50,27 @@ func (h *handler) submitChecked(in *incoming) write.Outcome {
 	if w.Name == (table.Name{}) { // Its tries must share a name.
 		w.Name = table.Name{Kind: table.ByKey, Key: "auto-" + rand.Text()}
 	}
-	s, first := &searching{done: make(chan struct{})}, h.Writes.Submit(&w)
+	s, place := &searching{done: make(chan struct{})}, in.before.place
+	firstTry := sync.OnceValue(func() write.Outcome {
+		awaitInOrder(place.before...)
+		return h.Writes.Submit(&w)
+	})
+	if len(place.before) == 0 {
+		firstTry()
+	}
 	contain.Go(func() {
+		defer place.leave()
 		defer close(s.done)
-		s.receipt, s.err = contain.Value(func() (table.Receipt, error) { return h.keepSearching(in, &w, first) })
+		s.receipt, s.err = contain.Value(func() (table.Receipt, error) { return h.keepSearching(in, &w, firstTry()) })
 	})
 	return s
+}
+
+// leaveUnlessSubmitted gives up the place of a write that is sent again, and has been answered without a try.
+func (in *incoming) leaveUnlessSubmitted() {
+	if place := in.before.place; place != nil && in.outcome == nil {
+		contain.Go(place.leave)
+	}
 }
 
 // keepSearching follows a write's first try with more, for as long as they are outdated.

@@ -53,6 +53,8 @@ type tableQueue struct {
 	screen  func(limit.Client) error
 	pay     func() error // for the whole bundle, once
 	refusal error        // is for all that follow, since each would otherwise wait as long again to be told the same
+
+	lastEntrance *entrance // is used only before any write starts
 }
 
 func (h *handler) writeBundle(w http.ResponseWriter, r *http.Request) error {
@@ -148,6 +150,7 @@ func (h *handler) landBundle(r *http.Request, form *form, sections []section, pa
 			repeats = append(repeats, in)
 		} else {
 			firsts, seen[key] = append(firsts, in), in.name != table.Name{}
+			in.entrance = in.queue.nextEntrance(in.generation)
 		}
 	}
 	h.landTogether(connOf(r), firsts)
@@ -221,6 +224,7 @@ func (h *handler) landTogether(c *conn, writes []*bundled) {
 				c.Pace()
 			}
 			in.err = h.guarded(func() error { return h.start(in) })
+			in.entrance.pass()
 			started <- in
 		})
 	})
