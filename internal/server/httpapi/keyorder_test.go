@@ -11,7 +11,7 @@ func TestAWriteThatIsSentAgainWaitsOnlyForEarlierOnesOfItsKeys(t *testing.T) {
 		var o keyOrder
 		waited := func(p *orderPlace) time.Duration {
 			began := time.Now()
-			awaitInOrder(p.before...)
+			p.await()
 			return time.Since(began)
 		}
 		first, refused, third := o.enter(1, []uint64{7, 7, 8}, 10), o.enter(1, []uint64{8}, 10), o.enter(1, []uint64{8, 9}, 11)
@@ -20,6 +20,10 @@ func TestAWriteThatIsSentAgainWaitsOnlyForEarlierOnesOfItsKeys(t *testing.T) {
 				t.Errorf("a write of the keys %v in table %d has waited for %v", p.keys, p.table, d)
 			}
 			p.leave()
+		}
+		first.start()
+		if d := waited(refused); d != maxTieWait {
+			t.Errorf("behind a write of its own version, it has waited for %v", d)
 		}
 		go refused.leave()
 		if d := waited(third); d != maxOrderWait {

@@ -52,10 +52,11 @@ func (h *handler) submitChecked(in *incoming) write.Outcome {
 	}
 	s, place := &searching{done: make(chan struct{})}, in.before.place
 	firstTry := sync.OnceValue(func() write.Outcome {
-		awaitInOrder(place.before...)
+		place.await()
+		defer place.start()
 		return h.Writes.Submit(&w)
 	})
-	if len(place.before) == 0 {
+	if place.isFirst() {
 		firstTry()
 	}
 	contain.Go(func() {
