@@ -12,9 +12,14 @@ import (
 // changesFrom returns the rows that events with one Kafka key make, or else why they are refused.
 func changesFrom(t testing.TB, root table.Root, key string, events ...[]byte) string {
 	t.Helper()
+	return changesIn(t, root, Stream{}, key, events...)
+}
+
+func changesIn(t testing.TB, root table.Root, stream Stream, key string, events ...[]byte) string {
+	t.Helper()
 	out := rows.NewRecords(root.Schema, rows.WithIntake(root.Intake))
 	out.KeepKafka(table.PartitionNumbered(0))
-	file, err := Schemas{}.Events(&root, Stream{}).Read(out, func(yield func([]byte) bool) {
+	file, err := Schemas{}.Events(&root, stream).Read(out, func(yield func([]byte) bool) {
 		for _, event := range events {
 			if out.Begin(&rows.KafkaRecord{Key: []byte(key)}); !yield(event) {
 				return
@@ -141,4 +146,24 @@ func BenchmarkEvents(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAnEvolvingTopicRescuesWhatNoColumnOfItsTypeCanHold(t *testing.T) {
+	for _, test := range []struct{ column, value, want string }{
+		{"timestamptz", `"infinity"`, `"v":null,"rest":{"v":"infinity"}}`},
+		{"timestamp", `"12000-01-01T00:00:00"`, `"v":null,"rest":{"v":"12000-01-01T00:00:00"}}`},
+		{"date", `"-0044-03-15"`, `"v":null,"rest":{"v":"-0044-03-15"}}`},
+		{"double", `"NaN"`, `"v":null,"rest":{"v":"NaN"}}`},
+		{"list<float>", `[1,"-Infinity"]`, `"v":null,"rest":{"v":[1,"-Infinity"]}}`},
+		{"struct<x:double>", `{"x":"NaN"}`, `"v":null,"rest":{"v":{"x":"NaN"}}}`},
+		{"date", `"9999-12-31"`, `"v":"9999-12-31","rest":null}`},
+		{"string", `"NaN"`, `"v":"NaN","rest":null}`},
+		{"date", `"a column that has become text"`, "refused"},
+	} {
+		root, event := keyedRoot(t, "id:long,v:"+test.column+",rest:json", 1), fromPostgres(1, "c", "null", `{"id":1,"v":`+test.value+`}`)
+		expect(t, test.value, changesIn(t, root, Stream{Evolves: true}, "", event), test.want)
+	}
+	event := fromPostgres(1, "c", "null", `{"id":1,"v":"NaN"}`)
+	expect(t, "a topic that does not evolve", changesFrom(t, keyedRoot(t, "id:long,v:double,rest:json", 1), "", event), "finite")
+	expect(t, "no rescue column", changesIn(t, keyedRoot(t, "id:long,v:double", 1), Stream{Evolves: true}, "", event), "no column")
 }
