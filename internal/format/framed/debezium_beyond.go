@@ -39,10 +39,8 @@ func (e *Events) rescueBeyond(out *rows.Records, row members) error {
 		c := &e.columns[i]
 		if c.Required || !row.has(c.Name) || !isBeyond(row[c.Name], c.Type) {
 			continue
-		} else if !e.rescues {
-			return rows.UnknownColumn(c.Name) // The topic then adds a rescue column.
-		} else if err := out.Rescue([]byte(c.Name), row[c.Name]); err != nil {
-			return err
+		} else if err := out.RescueInstead([]byte(c.Name), row[c.Name]); err != nil {
+			return err // If it lacks a rescue column, the topic adds one.
 		}
 		delete(row, c.Name)
 	}

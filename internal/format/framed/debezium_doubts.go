@@ -52,6 +52,8 @@ type Doubt struct {
 	Blank []string
 	// Inserted says that it has done so by an INSERT.
 	Inserted bool
+
+	isMove bool // the event after it has shown that it is half of an update of the key
 }
 
 // The refusals of a Doubt.
@@ -65,6 +67,12 @@ var (
 func (e *Events) doubt(sent *envelope, created creation) {
 	if sent.op == opRead && e.Snapshot == (Position{}) {
 		e.Snapshot = sent.at
+	}
+	// A blank "before" costs a value only in an update of the key, whose creation comes next and has the same position.
+	if last := len(e.Doubts) - 1; last >= 0 && len(e.Doubts[last].Blank) > 0 && !e.Doubts[last].isMove {
+		if e.Doubts[last].isMove = sent.op == opCreate && sent.at == e.Doubts[last].Before; !e.Doubts[last].isMove {
+			e.Doubts = e.Doubts[:last]
+		}
 	}
 	if sent.op != opDelete || sent.at == (Position{}) {
 		return

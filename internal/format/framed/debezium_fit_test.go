@@ -167,3 +167,26 @@ func TestAnEvolvingTopicRescuesWhatNoColumnOfItsTypeCanHold(t *testing.T) {
 	expect(t, "a topic that does not evolve", changesFrom(t, keyedRoot(t, "id:long,v:double,rest:json", 1), "", event), "finite")
 	expect(t, "no rescue column", changesIn(t, keyedRoot(t, "id:long,v:double", 1), Stream{Evolves: true}, "", event), "no column")
 }
+
+func TestOnlyADeleteThatMayBeHalfOfAnUpdateIsDoubtedForItsBlanks(t *testing.T) {
+	root := keyedRoot(t, "id:long,xs:json", 1)
+	out := rows.NewRecords(root.Schema)
+	out.KeepKafka(table.PartitionNumbered(0))
+	events := Schemas{}.Events(&root, Stream{})
+	_, err := events.Read(out, func(yield func([]byte) bool) {
+		for id, step := range []string{"d1", "d2", "d3", "c3", "d4", "c5", "d6"} {
+			const form = `{"op":"%c",%q:{"id":%d,"xs":null},"source":{"connector":"postgresql","ts_ms":1,"txId":1,"lsn":%c}}`
+			side := map[byte]string{'d': "before", 'c': "after"}[step[0]]
+			if out.Begin(&rows.KafkaRecord{}); !yield(fmt.Appendf(nil, form, step[0], side, id, step[1])) {
+				return
+			}
+		}
+	})
+	var doubted []int
+	for _, d := range events.Doubts {
+		doubted = append(doubted, d.Row)
+	}
+	if err != nil || !slices.Equal(doubted, []int{2, 6}) {
+		t.Errorf("the rows %v are doubted, with the error %v", doubted, err)
+	}
+}

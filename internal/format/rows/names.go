@@ -103,6 +103,14 @@ func (b *Builder) Rescue(name, value []byte) error {
 	return b.endField(object)
 }
 
+// RescueInstead treats a field as unknown, although it has a column.
+func (b *Builder) RescueInstead(name, value []byte) error {
+	if fate, taken := b.unknown(); !taken || fate != Rescued {
+		return UnknownColumn(string(name))
+	}
+	return b.Rescue(name, value)
+}
+
 // RescueString is Rescue for a string, without quotes or escapes.
 func (b *Builder) RescueString(name, value []byte) error {
 	if !utf8.Valid(value) {

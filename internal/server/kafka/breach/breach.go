@@ -28,6 +28,9 @@ const (
 
 // Batch is one that can't be written before it has been compared.
 type Batch struct {
+	// Passed is how many of its first rows need no more comparing. Check raises it.
+	Passed int
+
 	root     table.Root
 	source   table.Source
 	doubts   []framed.Doubt
@@ -80,7 +83,8 @@ func (b *Batch) Check(ctx context.Context, s *scan.Scanner) error {
 	for i, c := range b.own {
 		own[c.key] = append(own[c.key], i)
 	}
-	for doubts := range slices.Chunk(b.doubts, max(keysAtOnce/len(b.root.Schema.Key()), 1)) {
+	left := slices.DeleteFunc(slices.Clone(b.doubts), func(d framed.Doubt) bool { return d.Row < b.Passed })
+	for doubts := range slices.Chunk(left, max(keysAtOnce/len(b.root.Schema.Key()), 1)) {
 		stored, err := r.histories(ctx, doubts)
 		if err != nil {
 			return err
@@ -94,6 +98,7 @@ func (b *Batch) Check(ctx context.Context, s *scan.Scanner) error {
 			if err := b.judge(d, history); err != nil {
 				return err
 			}
+			b.Passed = d.Row + 1
 		}
 	}
 	return nil
