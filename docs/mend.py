@@ -54,12 +54,17 @@ class Table:
         refuse_if(not 0 <= good < self.head, f"{name} has no version after {good}")
 
         self.kinds: dict[int, str] = {}  # of the versions that have removed rows
+        self.mended, follows_delete = 0, False  # the last version of a load just after a delete, as an undo leaves them
         for line in turntable("history", name, self.generation, f"--after={good}", "--limit=0", "--json"):
             version = json.loads(line)
             renames = any(step["kind"] == "rename_column" for step in [version, *version.get("steps", [])])
             refuse_if(renames, f"version {version['version']} has renamed a column, so earlier rows could fill the wrong one")
             if version["kind"] in ("delete", "expire", "update") and version["version"] <= self.head:
                 self.kinds[version["version"]] = version["kind"]
+            if version["kind"] == "append":
+                follows_delete = follows_delete and all(write.get("key", "").startswith("load-") for write in version["writes"] or ())
+                self.mended = version["version"] if follows_delete else self.mended
+            follows_delete = follows_delete or version["kind"] == "delete"
 
         if self.key:
             kafkas = ["--where=_turntable_partition IS NOT NULL", "--limit=1"]
@@ -166,6 +171,7 @@ def undo(t: Table, filters: Sequence[str]) -> None:
     bad, is_bad = bad_changes(t, filters), [*filters, f"_turntable_version>{t.good}"]
     spoilt = t.keys(t.head, is_bad) | {change.key for change in bad if change.removes}
     bad_before = {version: t.keys(version - 1, is_bad) for version in t.kinds}
+    bad_when_mended = {change.key for change in bad if change.version < t.mended}
     history = collections.defaultdict[str, list[bytes]](list)
     for line in t.read(t.good):
         if (key := t.key_of(json.loads(line))) in spoilt:
@@ -174,6 +180,7 @@ def undo(t: Table, filters: Sequence[str]) -> None:
         if change in bad:
             continue
         refuse_if(change.key in bad_before.get(change.version, ()), f"version {change.version} has removed or updated a bad row, and may not have been meant for the good one")
+        refuse_if(change.key in bad_when_mended and change.version <= t.mended, f"version {t.mended} looks like an earlier undo, which may have taken back or copied a row of the key {change.key}")
         if change.key not in spoilt:
             continue
         if t.is_tombstone(change) or not t.newest_by:

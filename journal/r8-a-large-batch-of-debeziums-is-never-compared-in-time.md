@@ -21,4 +21,4 @@ With compression a batch has many more events. If its comparison took over 20 s,
 
 **The tests** are `a-large-batch-of-debeziums-is-never-compared-in-time`, whose batch failed five tries of five before and landed at the second after, and `TestOnlyADeleteThatMayBeHalfOfAnUpdateIsDoubtedForItsBlanks`.
 
-**What is left.** The first line of the table stays: about 300 such transactions a second at 4 million rows, and fewer in larger tables. An empty table, such as an outbox, took 4.1 s against 2.6 s.
+**What is left.** The `DELETE` now takes 3.4 s. The first line of the table stays, with 14 s in a second run: 300 to 700 such transactions a second at 4 million rows, and fewer in larger tables. An empty table, such as an outbox, took 4.1 s against 2.6 s.
