@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -139,4 +140,35 @@ func TestEventsWaitWhenTheSourceSwapsTwoNamesButNotWhenTheyAreRepeated(t *testin
 	c.send(described(2, "b", "a"), described(3, "a"))
 	c.send(described(2, "b", "a"), described(3, "a"))
 	s.expect("", `{"id":1,"b":1,"a":2}`, `{"id":2,"b":1,"a":2}`, `{"id":3,"b":null,"a":1}`)
+}
+
+func TestAWaitingBatchKeepsItsEarlierColumnsIfItIsTriedDuringAlterations(t *testing.T) {
+	t.Parallel()
+	s := startEvents(t, twoLongs)
+	c, batch := s.newConnect(), []string{described(1, "a", "b"), described(2, "old", "b", "a", "last")}
+	s.expectWait(c.offer(batch...), `"a" to another column`)
+	s.call(http.MethodPatch, "/columns/a", `{"name": "old"}`)
+	s.call(http.MethodPost, "/columns", `{"name": "a", "type": "long"}`)
+	s.call(http.MethodPost, "/columns", `{"name": "x0", "type": "long"}`)
+	const renames = 60
+	var tries sync.WaitGroup
+	renamed := make(chan struct{})
+	tries.Go(func() {
+		for {
+			select {
+			case <-renamed:
+				return
+			default:
+				s.expectWait(c.offer(batch...), "")
+			}
+		}
+	})
+	for n := range renames {
+		s.call(http.MethodPatch, fmt.Sprint("/columns/x", n), fmt.Sprintf(`{"name": "x%d"}`, n+1))
+	}
+	close(renamed)
+	tries.Wait()
+	s.call(http.MethodPost, "/columns", `{"name": "last", "type": "long"}`)
+	c.send(batch...)
+	s.expect("?columns=id,old,a", `{"id":1,"old":1,"a":null}`, `{"id":2,"old":1,"a":3}`)
 }
