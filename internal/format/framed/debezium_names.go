@@ -120,6 +120,21 @@ func (v sentValue) place() int32 {
 	return v.at
 }
 
+// unhidden counts the fields so far whose columns are older than some column, but were not in the last shape.
+// Postgres logs no generated column, so one appears in its old place when it becomes an ordinary one.
+func (s *shape) unhidden(last *shape, before table.FieldID) (count int) {
+	logged := map[table.FieldID]bool{0: true}
+	for _, field := range last.fields {
+		logged[field.column] = true
+	}
+	for name, field := range s.fields {
+		if _, hadName := last.fields[name]; !hadName && !logged[field.column] && field.column < before {
+			count++
+		}
+	}
+	return count
+}
+
 // followShape takes an event's row as it was sent.
 func (e *Events) followShape(sent *envelope, row sentRow) error {
 	last := e.Names.last
@@ -143,9 +158,9 @@ func (e *Events) followShape(sent *envelope, row sentRow) error {
 		next.fields[name] = field
 		if isLater := last != nil && sent.op != opRead && last.at.Precedes(sent.at); !isLater {
 			continue // A repeat has an earlier shape, and a snapshot has generated columns too.
-		} else if was := last.fields[name]; field.column != 0 && was.column == field.column && was.place < place {
+		} else if was := last.fields[name]; field.column != 0 && was.column == field.column && was.place < place && was.place < place-next.unhidden(last, field.column) {
 			return table.Invalidf("the source has given the name %.100q to another column: rename or drop the table's column, as the source has. "+
-				"If it is the same column in a new table, restart Connect", name)
+				"If it is the same column in a new table, copy the source anew", name)
 		}
 	}
 	e.Names.last, e.isShapeOfNow = next, true

@@ -1,7 +1,5 @@
-# fails: to another column
-# takes: 60
 """docs/kafka.md: Debezium keeps a keyed table equal to its source. Postgres logs no generated column, so after DROP EXPRESSION a field appears in front of others.
-A node takes that for a name that has passed to another column, and the events wait until Connect is restarted.
+A node takes that for a name that has passed to another column, and the events wait, even after a restart of Connect.
 This needs Debian's postgresql and .venv-connect. With CONTROL=1 the generated column is the last."""
 import os
 
