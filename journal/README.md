@@ -986,3 +986,123 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Where a lookup runs](r7-where-a-lookup-runs.md)
 - [Where the time goes on the peak day](r7-where-the-time-goes.md)
 - [Why the catalog grew, and what it sent](r7-why-the-catalog-grew.md)
+- [A backup that spanned a restore made the next one lose writes](r8-a-backup-that-spans-a-restore-makes-the-next-lose-writes-unseen.md)
+- [A busy damaged table kept a mirror from any cut](r8-a-busy-damaged-table-kept-a-mirror-from-any-cut.md)
+- [A confined reader of a keyed table heard of no removal](r8-a-confined-reader-hears-of-no-removal.md)
+- [A consumer's copy kept old rows after a key's column was renamed](r8-a-consumers-copy-keeps-old-rows-after-a-key-column-is-renamed.md)
+- [A damaged marker made a delete's repeat a reused key](r8-a-damaged-marker-makes-a-deletes-repeat-a-reused-key.md)
+- [A damaged note makes `load` double its rows](r8-a-damaged-note-doubles-a-load.md)
+- [A delete that spanned finish-upgrade left keys in a rebuilt copy](r8-a-delete-that-spans-finish-upgrade.md)
+- [A delete's tombstone for an empty key had no key](r8-a-deletes-tombstone-for-an-empty-key-has-no-key.md)
+- [A flood's waiters shared one turn](r8-a-floods-waiters-shared-one-turn.md)
+- [A keyed table's start fell when its expired rows were erased](r8-a-keyed-tables-start-falls-when-its-expired-rows-are-erased.md)
+- [A large batch of Debezium's was never compared in time](r8-a-large-batch-of-debeziums-is-never-compared-in-time.md)
+- [A large purge took newer records of its keys](r8-a-large-purge-takes-newer-records-of-its-keys.md)
+- [A long key that looked like a frame removed another row](r8-a-long-key-that-looks-like-a-frame-removes-another-row.md)
+- [A mirror kept damaged objects](r8-a-mirror-keeps-damaged-objects.md)
+- [A mirror stopped the promoted cluster](r8-a-mirror-stopped-the-promoted-cluster.md)
+- [A moment of damaged answers cost a delete its tombstones](r8-a-moment-of-damaged-answers-costs-a-delete-its-tombstones.md)
+- [A name passed to another column inside a batch of Debezium's](r8-a-name-passed-to-another-column-inside-a-batch.md)
+- [A new field's values went into a renamed column](r8-a-new-field-took-a-renamed-column.md)
+- [A node served records that DeleteRecords had taken](r8-a-node-serves-records-that-delete-records-has-taken.md)
+- [A partial read beside a lost pack had a deleted key's late row](r8-a-partial-read-had-a-deleted-keys-late-row.md)
+- [Erasure leaves a partition's value in the notes of `load`](r8-a-partitions-value-stays-in-a-note.md)
+- [A paused move deleted packs that had been moved back](r8-a-paused-move-of-packs-deletes-them-after-they-were-moved-back.md)
+- [A paused second promotion ended the new cluster's catalog](r8-a-paused-second-promotion-ends-the-new-clusters-catalog.md)
+- [A plain tombstone removed a row that came over HTTP](r8-a-plain-tombstone-removes-a-row-that-came-over-http.md)
+- [A command that `restore` printed ran a column's name](r8-a-printed-command-ran-a-columns-name.md)
+- [A producer that began after the last cut was stuck](r8-a-producer-that-began-after-the-last-cut-is-stuck-after-a-promotion.md)
+- [A producer's tombstone has no value, and copies can take a late row](r8-a-producers-tombstone-has-no-value.md)
+- [A promotion kept a job's position and lost its output](r8-a-promotion-keeps-a-jobs-position-and-loses-its-output.md)
+- [A reader that restarted as the manual said missed rows](r8-a-reader-that-restarts-as-the-manual-says-misses-rows-after-a-restore.md)
+- [A record of many lines took a node past its memory](r8-a-record-of-many-lines-takes-a-node-past-its-memory.md)
+- [A record of several lines shut a topic's tombstones out](r8-a-record-of-several-lines-shuts-tombstones-out.md)
+- [A refusal blocks an outbox for ever](r8-a-refusal-blocks-an-outbox.md)
+- [One 400 let a mirror undo its promotion](r8-a-refused-put-lets-a-mirror-undo-its-promotion.md)
+- [A rehearsal's mirror took the real copy over](r8-a-rehearsals-mirror-takes-over-the-real-copy.md)
+- [A repeated promotion deleted the new cluster's files](r8-a-repeated-promotion-deletes-the-new-clusters-files.md)
+- [A restore dropped the sound rows that a lost write had replaced](r8-a-restore-drops-the-sound-rows-that-a-lost-write-had-replaced.md)
+- [A restore forgets a name only if the repeat is harmless](r8-a-restore-forgets-a-name-only-if-the-repeat-is-harmless.md)
+- [A restore from a copy of the store revived a token](r8-a-restore-from-a-copy-revives-a-token-and-does-not-say-so.md)
+- [A restore gave generations and offsets out twice](r8-a-restore-gave-out-generations-twice.md)
+- [A restore kept a keyed table's deleted rows past their deadline](r8-a-restore-keeps-a-keyed-tables-deleted-rows-past-their-deadline.md)
+- [`--keep-retention` let a topic's former retention expire its records](r8-a-restore-that-keeps-retention-lets-a-topics-former-retention-expire-its-records.md)
+- [A restore that slept long overlooked the nodes](r8-a-restore-that-sleeps-long-overlooks-the-nodes-and-costs-their-writes.md)
+- [A restore that was run again left all tokens out](r8-a-restore-that-was-run-again-left-all-tokens-out.md)
+- [A rotten manifest held up a published table's erasure](r8-a-rotten-manifest-holds-up-erasure.md)
+- [A row that names its writer goes alone](r8-a-row-that-names-its-writer-goes-alone.md)
+- [A sign-in rule was passed over for a list in brackets](r8-a-rule-for-a-list-in-brackets.md)
+- [A sign-in rule that could not be judged led to a wider one](r8-a-rule-that-cannot-be-judged.md)
+- [A salvaged write could no longer be replayed](r8-a-salvaged-write-lost-its-convoy.md)
+- [The search for later rows is a condition of the swap](r8-a-search-for-later-rows-is-a-condition-of-the-swap.md)
+- [A second undo left a bad row, and succeeded](r8-a-second-undo-leaves-the-first-ones-bad-rows.md)
+- [A small jump of the clocks expired rows early](r8-a-small-jump-of-the-clocks-expired-rows-early.md)
+- [A partition's start fell from one node to the next](r8-a-start-falls-after-a-delete.md)
+- [A starved node made all writes wait for stamps, and kept its readers](r8-a-starved-node-costs-others.md)
+- [A table that was made again kept no order of writes](r8-a-table-that-is-made-again-keeps-no-order-of-writes.md)
+- [A token that is confined to its own name lost a write to another's](r8-a-token-confined-to-its-own-name-loses-a-write-to-anothers.md)
+- [A tombstone for an absent integer removed the row that its bytes spell](r8-a-tombstone-for-an-absent-integer-removes-the-row-that-its-bytes-spell.md)
+- [A new consumer kept a key whose tombstone was erased while it read](r8-a-tombstone-outlasts-its-rows.md)
+- [A tombstone with an object as its key removed another customer's row](r8-a-tombstone-with-an-object-key-removes-another-customers-row.md)
+- [A topic has one spelling of keys](r8-a-topic-has-one-spelling-of-keys.md)
+- [A topic showed a retention that its table did not have](r8-a-topic-shows-a-retention-that-a-crash-has-kept-from-its-table.md)
+- [A waiting batch of Debezium's forgot its earlier columns](r8-a-waiting-batch-forgot-its-earlier-columns.md)
+- [A write keeps its name across tokens](r8-a-write-keeps-its-name-across-tokens.md)
+- [A write that is sent again carries its receipt](r8-a-write-that-is-sent-again-carries-its-receipt.md)
+- [A write that was given up was called a duplicate](r8-a-write-that-was-given-up-is-called-a-duplicate.md)
+- [A write whose name was lost with its history landed twice](r8-a-write-whose-name-is-lost-with-its-history-lands-twice.md)
+- [A writer with a slow clock sent nothing again, and reported success](r8-a-writer-with-a-slow-clock-resends-nothing-and-succeeds.md)
+- [An expired JWT ended admin requests, and emptied lists of topics](r8-an-expired-jwt-ends-kafkas-admin-requests-and-lists.md)
+- [An expiry moved a start past a row that it left](r8-an-expiry-moves-a-start-past-a-row-that-it-leaves.md)
+- [An expiry of many keys held writers and did not end](r8-an-expiry-of-many-keys-holds-writers-and-never-ends.md)
+- [An offset by time named a record that nobody gets](r8-an-offset-by-time-names-a-record-that-nobody-gets.md)
+- [An offset by time timed out for a quiet partition](r8-an-offset-by-time-times-out-for-a-quiet-partition.md)
+- [An older Python client doubles a frame that this one began](r8-an-older-client-doubles-a-frame.md)
+- [An unfit row from before its error column never expired](r8-an-unfit-row-from-before-its-error-column-never-expires.md)
+- [A write that no index names passed for a hedged copy](r8-an-unnamed-write-passed-for-a-copy.md)
+- [An unsigned object in the bucket made an admin token](r8-an-unsigned-object-in-the-bucket-makes-an-admin-token.md)
+- [Kafka batches that were ahead of a missing one took all connections](r8-batches-ahead-of-a-missing-one.md)
+- [Batches of plain tombstones exhausted a node](r8-batches-of-plain-tombstones-exhaust-a-node.md)
+- [A busy cluster fell behind, and stayed behind](r8-checkpoints-starve.md)
+- [Debezium's doubtful events are compared with the stored rows](r8-debezium-is-compared-with-the-stored-rows.md)
+- [Debezium lost rows once the source's key had another column](r8-debezium-loses-rows-once-the-sources-key-has-another-column.md)
+- [Debezium's events waited when a generated column became an ordinary one](r8-debezium-waits-when-a-generated-column-becomes-ordinary.md)
+- [Debezium's decimals were rescued without their scale](r8-debezium-with-evolve-keeps-a-decimal-without-its-scale.md)
+- [An evolving topic of Debezium's waited for ever at 'infinity'](r8-debezium-with-evolve-waits-for-ever-at-infinity.md)
+- [DeleteRecords never landed in a large topic](r8-delete-records-never-lands-in-a-large-topic.md)
+- [Deleting one topic shut a token out of its group](r8-deleting-one-topic-shuts-a-token-out-of-its-group.md)
+- [The fifteen eased tests](r8-eased-tests.md)
+- [Erased rows raised a start that was exact](r8-erased-rows-raised-an-exact-start.md)
+- [Removals from compacted topics ran a node out of memory](r8-expiry-in-compacted-topics-runs-a-node-out-of-memory.md)
+- [Framed records came back with fields and entries that they never had](r8-framed-records-came-back-with-more.md)
+- [Idle Kafka clients shut out other tokens' producers](r8-idle-kafka-clients-shut-out-other-tokens-producers.md)
+- [Kafka's records were doubled after a promotion](r8-kafka-records-are-doubled-after-a-promotion.md)
+- [librdkafka never reached the end of a changelog](r8-librdkafka-never-reaches-the-end-of-a-changelog.md)
+- [Lists of all topics ran a node out of memory](r8-lists-of-all-topics-run-a-node-out-of-memory.md)
+- [`load` sent values that the nodes discard or round](r8-load-discarded-values.md)
+- [`load` passed over rows that a restore had lost](r8-load-passes-over-rows-that-a-restore-has-lost.md)
+- [`load` passes over rows that were given up while the nodes ran](r8-load-passes-over-rows-that-were-given-up-while-the-nodes-ran.md)
+- [Five histories joined the long cases](r8-long-histories.md)
+- [Many deletes made a keyed table's changes take quadratic time](r8-many-deletes-make-a-keyed-tables-changes-take-quadratic-time.md)
+- [The manual's recipes mend a table in place, or stop](r8-mending-in-place.md)
+- [Moving from Kafka lost a compacted topic's keys, and doubled what sinks wrote](r8-moving-from-kafka.md)
+- [One damaged answer was taken for a damaged object](r8-one-damaged-answer.md)
+- [One deleted topic broke kafka-consumer-groups](r8-one-deleted-topic-breaks-kafka-consumer-groups.md)
+- [One path for removals](r8-one-path-for-removals.md)
+- [Each door listed a write's options by hand](r8-one-sender-for-every-door.md)
+- [Protobuf of edition 2024 was a reject](r8-protobuf-of-edition-2024-is-a-reject.md)
+- [A published table stayed behind if no ETag ever matched](r8-published-table-stays-behind-if-no-etag-ever-matches.md)
+- [Reads of long keys ran a node out of memory](r8-reads-of-long-keys-run-a-node-out-of-memory.md)
+- [A schema's references led to two versions of one name](r8-references-led-to-two-versions-of-a-name.md)
+- [Requests that are sent again keep their first order](r8-requests-that-are-sent-again-keep-their-order.md)
+- [`rejects --resend` and `load` harmed keyed tables that Kafka feeds](r8-resending-kafkas-rejects.md)
+- [Senders that send again at once replace each other's newer rows](r8-senders-that-send-again-at-once-replace-each-others-newer-rows.md)
+- [Store keys outlived an expired JWT, and a mass revocation](r8-store-keys-end-with-their-token.md)
+- [The first region took writes after a promotion](r8-the-first-region-takes-writes-after-a-promotion.md)
+- [Three holes in a topic's mark for miskeyed records](r8-three-holes-in-a-topics-mark.md)
+- [Three small faults of tokens](r8-three-small-faults-of-signing-in.md)
+- [`verify` exited with 0 although it could not compare](r8-verify-passes-although-it-could-not-compare.md)
+- [`verify` passed over a dropped table](r8-verify-passes-over-a-dropped-table-that-stops-its-successors-writes.md)
+- [Deletes and drops each guessed where a column's values may be](r8-where-a-columns-values-may-be.md)
+- [Writes that were sent again landed in an older table](r8-writes-that-are-sent-again-land-in-an-older-table.md)
+- [Writes that were sent again were read by the former columns](r8-writes-that-are-sent-again-land-under-the-former-columns.md)
