@@ -1049,6 +1049,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A waiting batch of Debezium's forgot its earlier columns](r8-a-waiting-batch-forgot-its-earlier-columns.md)
 - [A write keeps its name across tokens](r8-a-write-keeps-its-name-across-tokens.md)
 - [A write that is sent again carries its receipt](r8-a-write-that-is-sent-again-carries-its-receipt.md)
+- [A write that is sent again was passed by its sender's next](r8-a-write-that-is-sent-again-is-passed-by-its-senders-next.md)
 - [A write that was given up was called a duplicate](r8-a-write-that-was-given-up-is-called-a-duplicate.md)
 - [A write whose name was lost with its history landed twice](r8-a-write-whose-name-is-lost-with-its-history-lands-twice.md)
 - [A writer with a slow clock sent nothing again, and reported success](r8-a-writer-with-a-slow-clock-resends-nothing-and-succeeds.md)
