@@ -987,6 +987,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Where the time goes on the peak day](r7-where-the-time-goes.md)
 - [Why the catalog grew, and what it sent](r7-why-the-catalog-grew.md)
 - [A backup that spanned a restore made the next one lose writes](r8-a-backup-that-spans-a-restore-makes-the-next-lose-writes-unseen.md)
+- [A burst that is sent again is refused for its own later rows](r8-a-burst-that-is-sent-again-is-refused-for-its-own-later-rows.md)
 - [A busy damaged table kept a mirror from any cut](r8-a-busy-damaged-table-kept-a-mirror-from-any-cut.md)
 - [A confined reader of a keyed table heard of no removal](r8-a-confined-reader-hears-of-no-removal.md)
 - [A consumer's copy kept old rows after a key's column was renamed](r8-a-consumers-copy-keeps-old-rows-after-a-key-column-is-renamed.md)

@@ -86,6 +86,7 @@ LIVE_COPY = Kind("a live copy", "", Cost.DERIVED)
 NOT_PLAYED = {
     "tables/ID/parts/EPOCH-….rows": "It is read, named and given up as a pack is.",
     "salvage/EPOCH/PACK/OFFSET-LENGTH-CRC": "It is read, named and given up as its pack is.",
+    "salvage/EPOCH/PACK/convoys-TABLE": "It exists only beside a lost record. Without it, a restore sets that record's writes aside.",
     "tables/ID/iceberg/EPOCH-pin-…": "It serves an engine's statement that is under way.",
     "…-note-…": "Likewise.",
     "tables/ID/iceberg/EPOCH-client-…": "Likewise.",
