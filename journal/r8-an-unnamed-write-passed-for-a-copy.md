@@ -12,5 +12,6 @@
 
 - **Test.** `TestAWriteThatNoIndexNamesIsNotTakenForACopy`.
 - **Cost.** None for writes. After a hole in the log, a real hedged copy of a write outside a lane now makes the restore ask for `--accept-loss`, as a copy at another position already did.
+- **A cluster without a settings log** also counts rows, as in its first seconds. There the rule refused a sound restore after any hedged upload: `TestAConfinedTokenStaysSoAfterARestore` failed in 2 of 50 runs. So it applies only once the log has begun (`TestAHedgedUploadOfAClusterWithoutALogYetIsNoLoss`), and the first test now has a hole in that log.
 - **What is left.** At format 4 every restore counts and no pack has an index, so both histories leave the very same objects. To count all copies there would refuse every restore after a hedged upload.
   `TestEqualWritesAreNotTakenForCopiesOfOne/a_copy` shows it.

@@ -167,7 +167,7 @@ func withFixedTime(refusal error, flag string, failedAt time.Time) error {
 	if _, err := time.ParseDuration(flag); err != nil {
 		return refusal
 	}
-	return fmt.Errorf("%w\nWhen you run this again, give --failed-at %s, since %s will then mean a later time", refusal, failedAt.UTC().Format(time.RFC3339), flag)
+	return fmt.Errorf("%w (When you run this again, give --failed-at %s, since %s will then mean a later time.)", refusal, failedAt.UTC().Format(time.RFC3339), flag)
 }
 
 func (at *backends) lastTraces(ctx context.Context, packStores string, except []string) (traces backup.Traces, err error) {

@@ -9,3 +9,5 @@
 The case `a-long-key-that-looks-like-a-frame-removes-another-row` came with the demand that a plain tombstone is taken without a setting. It now states `--keys binary` before that same demand, and first checks that no other row goes without one.
 
 A second reading found every key kept, and the case stricter. The test no longer checked that a tombstone which is taken leaves no reject, and does so again.
+
+Its record of two lines now has the other key's row first, since [only the first row is held to the key](../r8-a-record-of-several-lines-shuts-tombstones-out.md). That line had no second reading.

@@ -187,7 +187,7 @@ func TestATombstoneForSomethingElseRemovesNoRow(t *testing.T) {
 
 	s.spell("orders", "object")
 	first.send(keyedBatch("orders", `{"k":7}`, otherOrder)).expect(invalid)
-	first.send(keyedBatch("orders", order, order+"\n"+otherOrder)).expect(invalid)
+	first.send(keyedBatch("orders", order, otherOrder+"\n"+order)).expect(invalid)
 	second.send(keyedBatch("orders", order, "")).expect(ok)
 	s.expectText(rows, "")
 	cluster.NewCaller(s.Info().NodeURLs(), s.Info().Token, patience).Expect(t, http.StatusBadRequest, "PUT", "/v1/topics/orders", `{"table": "orders", "keys": "guess"}`)

@@ -109,6 +109,8 @@ func (r *roller) lostPacks(ctx context.Context, all []restored) ([]pack, error) 
 			seen.isNew(here, key, f.Checksum)
 		}
 	}
+	// A cluster that has no log yet has only just come to a format with indexes, and few of its writes are in one.
+	usesIndexes := r.hasLanes && r.logWasOn
 	var uploaded int64
 	slices.Reverse(packs) // What is lost is the newest, so this seldom reads far.
 	for some := range slices.Chunk(packs, packsInARound) {
@@ -122,7 +124,7 @@ func (r *roller) lostPacks(ctx context.Context, all []restored) ([]pack, error) 
 				seen.isNew(here, p.key, f.Checksum)
 			}
 			for _, b := range rests[i].batches {
-				if b.ofAnother || b.unnamed && r.hasLanes || seen.isNew(here, p.key, b.checksum) || landed.alike[b.records] {
+				if b.ofAnother || b.unnamed && usesIndexes || seen.isNew(here, p.key, b.checksum) || landed.alike[b.records] {
 					uploaded += b.records
 				}
 			}

@@ -101,11 +101,27 @@ func TestAPacksIndexTellsAnEqualWriteFromACopy(t *testing.T) {
 }
 
 // One node has uploaded the same row twice at one position, outside a lane. Only the first write is restored.
+func TestAHedgedUploadOfAClusterWithoutALogYetIsNoLoss(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	pack := s.write(1)[0]
+	body, err := s.store.Get(t.Context(), pack, 0, -1)
+	must(t, err)
+	must(t, s.store.Put(t.Context(), pack+"0", body))
+	b := s.backup()
+	b.Position.Revision = 0
+	s.restore(b, false)
+	s.hasAllBut()
+}
+
 func TestAWriteThatNoIndexNamesIsNotTakenForACopy(t *testing.T) {
 	for name, archived := range map[string]bool{"the first is archived": true, "the first is in the tail": false} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, openCatalog(t))
 			b := s.backup()
+			// The nodes went on, and the store has lost their logs. So the restore counts rows.
+			b.SettingsRevision = 1
+			later := table.Position{Epoch: 1, Revision: 9}
+			must(t, rollback.Leave(t.Context(), s.store, rollback.Marker{Cluster: "c", Position: later, Count: 1, Logged: later}))
 			f, err := rows.FromNDJSON(s.snap.Root.Schema, []byte(`{"id":0}`))
 			must(t, err)
 			prefix := fmt.Sprint(table.PackPrefix, table.Position{Epoch: 1, Revision: 1}, "-a-")
@@ -118,7 +134,7 @@ func TestAWriteThatNoIndexNamesIsNotTakenForACopy(t *testing.T) {
 				b.Tables[0] = s.snap
 			}
 			must(t, s.store.Put(t.Context(), prefix+"2", f.Bytes))
-			s.refuses(b, "packs")
+			s.refuses(b, "packs that may be newer")
 		})
 	}
 }
